@@ -60,8 +60,8 @@ public record LogFetch(
    *
    * @param changesRanges whether the last entry may change the node's spans; a batch ends there
    *     because the filter changes with them
-   * @param changedPredicates those of all statements that the unfiltered entries change, or null if
-   *     they are unknown or too many
+   * @param changedPredicates the {@link ChangeSummary#predicates} of the unfiltered entries
+   * @param changedKeys their {@link ChangeSummary#keys}
    */
   @Tag(0xC678)
   public record Batch(
@@ -69,8 +69,23 @@ public record LogFetch(
       long position,
       long hash,
       boolean changesRanges,
-      @Since(4) long @Nullable [] changedPredicates)
-      implements Advance {}
+      @Since(4) long @Nullable [] changedPredicates,
+      @Since(6) int @Nullable [] changedKeys)
+      implements Advance {
+    /** Creates a batch without a summary. */
+    public Batch(List<Entry> entries, long position, long hash, boolean changesRanges) {
+      this(entries, position, hash, changesRanges, null, null);
+    }
+
+    public ChangeSummary getChanges() {
+      return new ChangeSummary(changedPredicates, changedKeys);
+    }
+
+    /** Returns the part of this batch that a replica stores. */
+    public Batch withoutChanges() {
+      return new Batch(entries, position, hash, changesRanges);
+    }
+  }
 
   /**
    * The node is new or behind the retained log, and must copy what it lacks at {@code position}.

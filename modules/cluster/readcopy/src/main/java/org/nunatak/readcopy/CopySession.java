@@ -57,7 +57,7 @@ final class CopySession implements AutoCloseable {
       long byteCount) {}
 
   final StatementCopies statements;
-  final ChangeIndex changes;
+  
   final ColumnTerms columnTerms;
   final TermFileSet termFiles;
   final CopyBudget budget;
@@ -97,7 +97,7 @@ final class CopySession implements AutoCloseable {
     termFiles =
         new TermFileSet(directory.openDirectory("lexicon"), environment.getBackgroundExecutor());
     columnTerms = new ColumnTerms(directory.openDirectory("terms"), environment::halt);
-    changes = new ChangeIndex(environment.getMemory());
+    
     recentTerms = new TermCache(environment.getMemory(), shareBytes);
     statements =
         new StatementCopies(
@@ -202,7 +202,7 @@ final class CopySession implements AutoCloseable {
     statements.close();
     termFiles.close();
     recentTerms.close();
-    changes.close();
+    
     columnTerms.close();
     termIdMemory.close();
     versionMemory.close();
@@ -231,42 +231,35 @@ final class CopySession implements AutoCloseable {
       LogPart part = queuedParts.remove();
       if (part.afterPosition() >= statements.getPosition()
           && part.deliveredSpans().containsAll(statements.getLogSpans().getSpans())) {
-        applyLog(part.afterPosition(), part.position(), part.entries(), part.deliveredSpans());
+        applyLog(part.afterPosition(), part.position(), part.entries());
       }
       queuedBytes.addAndGet(-part.byteCount());
     }
   }
 
   private void applyLog(
-      long afterPosition, long position, List<LogFetch.Entry> entries, SpanSet deliveredSpans) {
-    statements.skipTo(afterPosition);
-    boolean tracksChanges = !plan.columns().isEmpty();
+      long afterPosition, long position, List<LogFetch.Entry> entries) { statements.skipTo(afterPosition);
+    
     appliedRecords.addValue(entries.size(), context.loop().getNanoTime());
     for (LogFetch.Entry entry : entries) {
       LogRecord record = LogRecord.decode(entry.payload());
 
       switch (record) {
-        case LogRecord.Commit commit -> {
-          statements.addCommit(commit, entry.position());
-          if (tracksChanges) {
-            changes.addQuads(commit.adds(), entry.position());
-            changes.addQuads(commit.retractions(), entry.position());
-          }
-        }
-        case LogRecord.Intern intern -> recentTerms.addTerms(intern.predictedIds(), intern.terms());
+        case LogRecord.Commit commit -> statements.addCommit(commit, entry.position());
+case LogRecord.Intern intern -> recentTerms.addTerms(intern.predictedIds(), intern.terms());
         case LogRecord.Publish publish -> {
           loadPrefetcher.publishLoad(publish, entry.position());
           if (publish.correction() != null) {
             statements.addCommit(publish.correction(), entry.position());
           }
           columnTermFetcher.requestPass();
-          changes.addLoad(entry.position());
+          
         }
         default -> {}
       }
     }
 
-    changes.advanceTo(tracksChanges ? deliveredSpans : SpanSet.EMPTY, afterPosition, position);
+    
     statements.advanceTo(position);
   }
 

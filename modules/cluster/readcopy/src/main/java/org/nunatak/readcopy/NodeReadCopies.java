@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
 import org.nunatak.gateway.context.ReadCopies;
-import org.nunatak.gateway.context.SnapshotInterval;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.PrefixSearch;
 import org.nunatak.protocol.ClusterSettings;
@@ -148,13 +147,7 @@ public final class NodeReadCopies implements ReadCopies {
     return nodeIds;
   }
 
-  @Override
-  public SnapshotInterval findUnchangedInterval(long[] patterns, long timestamp) {
-    CopySession current = session;
-    return current == null
-        ? SnapshotInterval.of(timestamp)
-        : current.changes.findUnchangedInterval(patterns, timestamp);
-  }
+
 
   @Override
   public boolean hasColumns() {

@@ -1,5 +1,6 @@
 package org.nunatak.replica;
 
+import org.nunatak.protocol.ChangeSummary;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +23,7 @@ final class LogFollower implements LogSubscription.Subscriber {
   private static final int DISK_COPY_COUNT = 3;
 
   /** Thread-safe. */
-  final PredicateChanges predicateChanges;
+  final RecentChanges recentChanges = new RecentChanges();
 
   private final ReplicaContext context;
   private final Runnable relayChangeListener;
@@ -46,7 +47,7 @@ final class LogFollower implements LogSubscription.Subscriber {
   LogFollower(ReplicaContext context, Runnable relayChangeListener) {
     this.context = context;
     this.relayChangeListener = relayChangeListener;
-    predicateChanges = new PredicateChanges(context.loop()::getNanoTime);
+    
   }
 
   /** Returns the relay of the last request, or null if that went to a voter. Thread-safe. */
@@ -134,10 +135,10 @@ final class LogFollower implements LogSubscription.Subscriber {
     switch (response) {
       case LogFetch.Advance advance -> {
         long afterPosition = context.getState().position();
-        predicateChanges.addChanges(
+        recentChanges.addChanges(
             afterPosition,
             advance.position(),
-            advance instanceof LogFetch.Batch batch ? batch.changedPredicates() : null);
+            advance instanceof LogFetch.Batch batch ? batch.getChanges() : ChangeSummary.UNKNOWN);
         if (listener != null) {
           SpanSet deliveredSpans =
               responseFilterVersion == LogFetch.UNFILTERED
@@ -149,7 +150,7 @@ final class LogFollower implements LogSubscription.Subscriber {
             listener.handleLog(afterPosition, advance.position(), List.of(), SpanSet.EMPTY);
           }
         }
-        context.writer().apply(advance);
+        context.writer().apply(advance instanceof LogFetch.Batch batch ? batch.withoutChanges() : advance);
       }
       case LogFetch.FilterRequired _ -> filterHolder = null;
       case LogFetch.Diverged _ ->

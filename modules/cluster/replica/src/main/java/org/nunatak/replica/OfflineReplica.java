@@ -28,7 +28,7 @@ public final class OfflineReplica implements AutoCloseable {
   public void applyEntry(long position, long hash, byte[] payload) {
     List<LogFetch.Entry> entries =
         payload.length == 0 ? List.of() : List.of(new LogFetch.Entry(position, payload));
-    storage.applier.apply(new LogFetch.Batch(entries, position, hash, false, null));
+    storage.applier.apply(new LogFetch.Batch(entries, position, hash, false));
     if (storage.store.isFull() || storage.lexicon.isFull()) {
       writeCheckpoint();
     }

@@ -154,8 +154,8 @@ public final class Replica {
     }
   }
 
-  public PredicateChanges getPredicateChanges() {
-    return follower.predicateChanges;
+  public RecentChanges getRecentChanges() {
+    return follower.recentChanges;
   }
 
   public long getAppliedPosition() {

@@ -232,7 +232,7 @@ final class ReplicaWriter {
     AppliedState state = applier.getState();
     if (state.position() > loggedPosition) {
       writeDelivery(
-          new LogFetch.Batch(List.of(), state.position(), state.hash(), false, null), () -> {});
+          new LogFetch.Batch(List.of(), state.position(), state.hash(), false), () -> {});
     }
   }
 

@@ -178,7 +178,7 @@ final class LexiconRecoveryTest {
   private void applyRecord(LogRecord record) {
     long position = storage.applier.getState().position() + 1;
     LogFetch.Entry entry = new LogFetch.Entry(position, LogRecord.CODEC.encode(record));
-    writer.apply(new LogFetch.Batch(List.of(entry), position, position, false, null));
+    writer.apply(new LogFetch.Batch(List.of(entry), position, position, false));
     simulation.runFor(Duration.ofSeconds(1));
   }
 

@@ -166,7 +166,7 @@ public final class Sequencer implements AutoCloseable {
         RaftLog.open(
             environment, loop, directory, transport, self.peer(), isFounder, new LogListener());
     ServedLog servedLog = new VoterLog(log, committedLog);
-    logServer = new LogServer(loop, environment.getIoExecutor(), servedLog);
+    logServer = new LogServer(loop, environment.getIoExecutor(), servedLog, transport.getClusterVersion());
     tailServer = new TailServer(loop, environment.getIoExecutor(), servedLog);
     historyServer = new HistoryServer(environment, log, committedLog);
     registerHandlers();

@@ -109,6 +109,9 @@ final class PlanRun {
     if (plan.limit() == 0) {
       return;
     }
+    if (plan.cost() >= BACKGROUND_PLAN_NANOS && request.readRecorder() != null) {
+      request.readRecorder().recordExpensivePlan();
+    }
     // A SERVICE may wait for another query of the same user.
     if (plan.cost() >= HEAVY_PLAN_NANOS && !planned.query().symbols().hasService()) {
       running.acquireStartPermit();

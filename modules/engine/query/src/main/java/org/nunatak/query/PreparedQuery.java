@@ -1,8 +1,6 @@
 package org.nunatak.query;
 
 import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.LogicalQuery;
-import org.nunatak.query.algebra.Operands;
-import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.planner.PlanCache;
@@ -47,7 +43,7 @@ public final class PreparedQuery {
   /** The IDs of the constants, once all are in the store. An ID never changes; absence can. */
   private volatile long @Nullable [] fixedIds;
 
-  private volatile long @Nullable [] predicates;
+  
   private volatile boolean hasLookedUpFixedTerms;
 
   /** {@code original} is the query of which this is a variant, if any. */
@@ -124,9 +120,6 @@ public final class PreparedQuery {
     if (ids == null) {
       ids = terms.resolveTerms(fixedTerms);
       hasLookedUpFixedTerms = true;
-      if (predicates == null) {
-        predicates = findPredicates(Longs.concat(parameterIds, ids));
-      }
       if (Arrays.stream(ids).noneMatch(TermIds::isLocal)) {
         fixedIds = ids;
       }
@@ -134,27 +127,9 @@ public final class PreparedQuery {
     return Longs.concat(parameterIds, ids);
   }
 
-  /**
-   * Returns the predicates of all statements on which a result can depend. Returns null if any
-   * statement can matter, or until a run has found those predicates in the store.
-   */
-  public long @Nullable [] getPredicates() {
-    return predicates;
-  }
 
-  private long @Nullable [] findPredicates(long[] constants) {
-    LongSet ids = new LongOpenHashSet();
-    for (int[] operands : ReadRecorder.listReadOperands(query)) {
-      int operand = operands[Pattern.Quad.PREDICATE];
-      if (!Operands.isConstant(operand)
-          || query.symbols().isParameter(operand)
-          || TermIds.isLocal(Operands.getValue(operand, constants))) {
-        return null;
-      }
-      ids.add(Operands.getValue(operand, constants));
-    }
-    return ids.toLongArray();
-  }
+
+
 
   /** Returns the constants that are no parameters, until a run has looked them up. */
   public TermBatch getUnresolvedTerms() {

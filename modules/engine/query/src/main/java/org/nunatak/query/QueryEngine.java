@@ -53,7 +53,6 @@ import org.nunatak.query.text.TextSearch;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.ThreadClass;
-import org.nunatak.term.TermDictionary;
 
 /**
  * Plans and runs queries at snapshots, and answers the reads of other nodes' queries. Thread-safe.
@@ -197,24 +196,21 @@ public final class QueryEngine implements AutoCloseable {
         null);
   }
 
-  /** Finds {@link PreparedQuery#getPredicates} without a run, unless that was tried before. */
-  public void lookUpPredicates(PreparedQuery query, TermDictionary dictionary, Deadline deadline) {
-    if (query.getUnresolvedTerms().getCount() > 0) {
-      query.resolveConstants(
-          new long[query.getQuery().symbols().getParameterCount()],
-          new QueryTerms(dictionary, gateway.getKnownTimestamp(), deadline));
-    }
-  }
+
 
   /** Runs a query to its end. A long one calls {@code sink} on other threads. */
   public void executeQuery(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
         QueryMemory memory = createMemory(running.getDeadline())) {
       PlannedQuery planned = planQuery(query, request, createRunner(running, memory));
+      ReadRecorder recorder = request.readRecorder();
+      if (recorder != null) {
+        recorder.startQuery(query.getQuery(), planned.bindings());
+      }
       new PlanRun(coordinator, scheduler, planned, query.getPlans(), request, running, memory)
           .runPlan(sink);
-      if (request.readRecorder() != null) {
-        request.readRecorder().finishQuery(query.getQuery(), planned.bindings());
+      if (recorder != null) {
+        recorder.finishQuery();
       }
     }
   }
@@ -339,7 +335,7 @@ public final class QueryEngine implements AutoCloseable {
           request,
           null,
           (sample, _, sampleBindings, _) ->
-              recorder.finishQuery(sample.getQuery(), sampleBindings));
+              { recorder.startQuery(sample.getQuery(), sampleBindings); recorder.finishQuery(); });
     }
     TextSearch index = request.hasUncommittedAdds() ? null : textSearch;
     new RankedSearchPlanner(search, bindings, statistics, index, request.beginUnobservedRead())

@@ -1,15 +1,17 @@
 package org.nunatak.query;
 
+import org.nunatak.protocol.ChangeWindow;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Predicate;
+import org.nunatak.query.access.Prefixes;
+import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.protocol.PatternSet;
@@ -21,7 +23,6 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.storage.key.IndexOrder;
-import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
@@ -30,7 +31,7 @@ import org.nunatak.term.TermKind;
 
 /**
  * Collects patterns, as in a {@link PatternSet}, that cover every statement whose presence or
- * absence has affected the queries of one transaction. Those run one at a time. Thread-safe.
+ * absence has affected the queries of one request. Those run one at a time. Thread-safe.
  *
  * <p>The triple patterns of a query's algebra are such a cover, however the query runs. They are
  * narrowed to its lookups of key prefixes and of terms that the store lacks, unless those are too
@@ -39,6 +40,9 @@ import org.nunatak.term.TermKind;
 public final class ReadRecorder implements RecordingSource.Listener {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int PATTERN_LIMIT = 1 << 12;
+  /** The most lookups of one query, including repeated ones. */
+  private static final int LOOKUP_LIMIT = 2 * PATTERN_LIMIT;
+
   private static final int TERM_BYTE_LIMIT = 64 << 10;
 
   /** A triple pattern in a dataset of more graphs counts as reading all graphs. */
@@ -50,23 +54,92 @@ public final class ReadRecorder implements RecordingSource.Listener {
   /** {@code patterns} hold {@link Placeholders} for {@code terms}, which had no ID. */
   public record Reads(long[] patterns, TermBatch terms) {}
 
+  /** The reads of one query, whose {@code lookups} are null if it may have read any match. */
+  private record QueryReads(List<long[]> triplePatterns, @Nullable LongArrayList lookups) {
+    /** Tests the intersections of {@code triplePattern} with the lookups until one passes. */
+    boolean anyLookupMatches(long[] triplePattern, Predicate<long[]> test) {
+      if (lookups == null) {
+        return test.test(triplePattern);
+      }
+      long[] intersection = new long[WIDTH];
+      for (int offset = 0; offset < lookups.size(); offset += WIDTH) {
+        lookups.getElements(offset, intersection, 0, WIDTH);
+        if (intersectPatterns(intersection, triplePattern) && test.test(intersection)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    boolean mayBeChanged(Predicate<long[]> mayChange) {
+      for (long[] triplePattern : triplePatterns) {
+        if (mayChange.test(triplePattern) && anyLookupMatches(triplePattern, mayChange)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    int countLookups() {
+      return lookups == null ? 0 : lookups.size() / WIDTH;
+    }
+  }
+
+  private static final QueryReads NO_READS = new QueryReads(List.of(), null);
+
+  private final @Nullable Runnable largeQueryListener;
   private final PatternSet patterns = new PatternSet(PATTERN_LIMIT);
   private final TermBatchBuilder absentTerms = new TermBatchBuilder(0, 0);
   private final Map<ByteBuffer, Long> placeholdersByTerm = new HashMap<>();
 
+  /** Not yet in {@link #patterns}, because most requests have one query and never need those. */
+  private QueryReads lastQuery = NO_READS;
+
+  /** The triple patterns of the current query, from its start. */
+  private @Nullable List<long[]> triplePatterns;
+
   /** The lookups of the current query, or null if it may have read anything. */
-  private @Nullable Set<Key> lookups = new LinkedHashSet<>();
+  private @Nullable LongArrayList lookups = new LongArrayList();
+
+  public ReadRecorder() {
+    largeQueryListener = null;
+  }
+
+  /**
+   * Creates a recorder that calls {@code largeQueryListener} as soon as a started query counts as
+   * reading all matches of its triple patterns. The listener may block, and may fail the query.
+   */
+  public ReadRecorder(Runnable largeQueryListener) {
+    this.largeQueryListener = largeQueryListener;
+  }
 
   @Override
-  public synchronized boolean recordLookup(long[] pattern) {
-    // A local ID stands for a term that recordAbsentTerm has seen.
-    if (lookups != null && Arrays.stream(pattern).noneMatch(TermIds::isLocal)) {
-      lookups.add(Key.of(pattern, 0));
-      if (lookups.size() > PATTERN_LIMIT) {
-        recordUnobservedReads();
+  public boolean recordPrefixes(IndexOrder order, Prefixes prefixes) {
+    boolean isRecorded = tryAddPrefixes(order, prefixes);
+    if (!isRecorded) {
+      recordUnobservedReads();
+    }
+    return isRecorded;
+  }
+
+  private synchronized boolean tryAddPrefixes(IndexOrder order, Prefixes prefixes) {
+    if (lookups == null || lookups.size() / WIDTH + prefixes.count() > LOOKUP_LIMIT) {
+      return false;
+    }
+    long[] pattern = PatternSet.createUniversalPattern();
+    for (int index = 0; index < prefixes.count(); index++) {
+      boolean hasLocalId = false;
+      for (int column = 0; column < prefixes.length(); column++) {
+        long id = prefixes.columns()[column][index];
+        pattern[order.getQuadColumn(column)] = id;
+        hasLocalId |= TermIds.isLocal(id);
+      }
+      // A local ID stands for a term that tryAddAbsentTerm has seen.
+      if (!hasLocalId) {
+        lookups.addElements(lookups.size(), pattern);
       }
     }
-    return lookups != null;
+    return true;
   }
 
   /**
@@ -75,15 +148,16 @@ public final class ReadRecorder implements RecordingSource.Listener {
    */
   public void recordAbsentTerms(TermBatch terms, long[] ids) {
     for (int index = 0; index < ids.length; index++) {
-      if (ids[index] == TermIds.UNBOUND) {
-        recordAbsentTerm(terms, index);
+      if (ids[index] == TermIds.UNBOUND && !tryAddAbsentTerm(terms, index)) {
+        recordUnobservedReads();
+        return;
       }
     }
   }
 
-  private synchronized void recordAbsentTerm(TermBatch terms, int index) {
-    if (lookups == null) {
-      return;
+  private synchronized boolean tryAddAbsentTerm(TermBatch terms, int index) {
+    if (lookups == null || lookups.size() / WIDTH > LOOKUP_LIMIT) {
+      return false;
     }
     long placeholder = findPlaceholder(terms, index);
     TermKind kind = TermBytes.getKind(terms.data()[terms.getStart(index)]);
@@ -91,38 +165,114 @@ public final class ReadRecorder implements RecordingSource.Listener {
       if (column == Pattern.Quad.OBJECT || kind == TermKind.IRI || kind == TermKind.BLANK) {
         long[] pattern = PatternSet.createUniversalPattern();
         pattern[column] = placeholder;
-        recordLookup(pattern);
-      }
+        lookups.addElements(lookups.size(), pattern); } } return true; }
+
+  /** Records that the current query reads other than through its source and its dictionary. */
+  public void recordUnobservedReads() {
+    boolean isNewlyLarge;
+    synchronized (this) {
+      isNewlyLarge = lookups != null && triplePatterns != null;
+      lookups = null;
+    }
+    if (isNewlyLarge && largeQueryListener != null) {
+      largeQueryListener.run();
     }
   }
 
-  /** Records that the current query reads other than through its source and its dictionary. */
-  public synchronized void recordUnobservedReads() {
-    lookups = null;
+  /** Records that the current query is too expensive to be found invalid only at its end. */
+  void recordExpensivePlan() {
+    if (largeQueryListener != null) {
+      recordUnobservedReads();
+    }
+  }
+
+  /** Records reads of all matches of {@code readPatterns}, for which no query runs. */
+  public synchronized void recordPatterns(long[] readPatterns) {
+    patterns.addPatterns(readPatterns);
+  }
+
+  /**
+   * Records that no statement has those {@code terms} whose {@code ids} are 0 as its predicate or
+   * object, for which no query runs.
+   */
+  public synchronized void recordAbsentVocabulary(TermBatch terms, long[] ids) {
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] == TermIds.UNBOUND) {
+        long placeholder = findPlaceholder(terms, index);
+        addColumnPattern(Pattern.Quad.PREDICATE, placeholder);
+        addColumnPattern(Pattern.Quad.OBJECT, placeholder);
+      }
+    }
   }
 
   /** Records a read of all statements of a subject that has no ID, for which no query runs. */
   public synchronized void recordAbsentSubject(long localId, QueryTerms terms) {
+    addColumnPattern(Pattern.Quad.SUBJECT, replaceLocalId(localId, terms));
+  }
+
+  private void addColumnPattern(int column, long value) {
     long[] pattern = PatternSet.createUniversalPattern();
-    pattern[Pattern.Quad.SUBJECT] = replaceLocalId(localId, terms);
+    pattern[column] = value;
     patterns.addPatterns(pattern);
   }
 
-  /** Ends the current query, whose local IDs must still be valid. */
-  synchronized void finishQuery(LogicalQuery query, Bindings bindings) {
-    List<long[]> triplePatterns = listTriplePatterns(query, bindings);
-    if (lookups == null || (long) lookups.size() * triplePatterns.size() > PAIR_LIMIT) {
-      triplePatterns.forEach(patterns::addPatterns);
-    } else {
-      for (Key lookup : lookups) {
-        triplePatterns.forEach(pattern -> addIntersection(lookup.toArray(), pattern));
-      }
+  /** Starts to run the current query, which may already have looked up its constants. */
+  void startQuery(LogicalQuery query, Bindings bindings) {
+    boolean isLarge;
+    synchronized (this) {
+      triplePatterns = listTriplePatterns(query, bindings);
+      isLarge = lookups == null;
     }
-    lookups = new LinkedHashSet<>();
+    if (isLarge && largeQueryListener != null) {
+      largeQueryListener.run();
+    }
+  }
+
+  synchronized void finishQuery() {
+    mergeLastQuery();
+    lastQuery = new QueryReads(requireNonNull(triplePatterns), lookups);
+    triplePatterns = null;
+    lookups = new LongArrayList();
+  }
+
+  private void mergeLastQuery() {
+    QueryReads reads =
+        (long) lastQuery.countLookups() * lastQuery.triplePatterns().size() > PAIR_LIMIT
+            ? new QueryReads(lastQuery.triplePatterns(), null)
+            : lastQuery;
+    for (long[] triplePattern : reads.triplePatterns()) {
+      var _ = reads.anyLookupMatches(
+          triplePattern,
+          intersection -> {
+            patterns.addPattern(intersection, 0);
+            return false;
+          });
+    }
+    lastQuery = NO_READS;
+  }
+
+  /** Returns a measure of the time that {@link #mayBeAffected} can take. */
+  public synchronized int countReads() {
+    return patterns.getPatternCount() + lastQuery.countLookups();
+  }
+
+  /** Returns false if none of the reads so far can have another result after {@code changes}. */
+  public synchronized boolean mayBeAffected(ChangeWindow changes) {
+    if (changes.isEmpty()) {
+      return false;
+    }
+    TermBatch terms = absentTerms.buildView();
+    Predicate<long[]> mayChange = tested -> changes.mayChangePatterns(tested, terms);
+    List<long[]> currentPatterns =
+        triplePatterns == null ? List.of(PatternSet.createUniversalPattern()) : triplePatterns;
+    return lastQuery.mayBeChanged(mayChange)
+        || new QueryReads(currentPatterns, lookups).mayBeChanged(mayChange)
+        || (patterns.getPatternCount() > 0 && mayChange.test(patterns.toArray()));
   }
 
   /** Returns the reads of all finished queries. */
   public synchronized Reads getReads() {
+    mergeLastQuery();
     long[] result = patterns.toArray();
     if (absentTerms.getCount() == 0) {
       return new Reads(result, TermBatch.EMPTY);
@@ -139,16 +289,13 @@ public final class ReadRecorder implements RecordingSource.Listener {
     return new Reads(Placeholders.resolve(result, placeholders), usedTerms.buildView());
   }
 
-  /** Overwrites {@code lookup}. A placeholder differs from every ID that the query has seen. */
-  private void addIntersection(long[] lookup, long[] pattern) {
+  /** Narrows {@code lookup} to {@code pattern}, or returns false if they are disjoint. A placeholder differs from every ID that the query has seen. */
+  private static boolean intersectPatterns(long[] lookup, long[] pattern) {
     for (int column = 0; column < WIDTH; column++) {
       if (lookup[column] == PatternSet.WILDCARD) {
         lookup[column] = pattern[column];
       } else if (pattern[column] != PatternSet.WILDCARD && pattern[column] != lookup[column]) {
-        return;
-      }
-    }
-    patterns.addPattern(lookup, 0);
+        return false; } } return true;
   }
 
   private List<long[]> listTriplePatterns(LogicalQuery query, Bindings bindings) {
@@ -158,7 +305,7 @@ public final class ReadRecorder implements RecordingSource.Listener {
   }
 
   /** Returns the operands of triple patterns that cover all reads of {@code query}. */
-  static List<int[]> listReadOperands(LogicalQuery query) {
+  private static List<int[]> listReadOperands(LogicalQuery query) {
     List<int[]> result = new ArrayList<>();
     Patterns.visitPatterns(
         query.pattern(),

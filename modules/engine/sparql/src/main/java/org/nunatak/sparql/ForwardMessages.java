@@ -1,8 +1,9 @@
 package org.nunatak.sparql;
 
+import org.nunatak.query.ReadRecorder;
+import org.nunatak.runtime.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.context.SnapshotInterval;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.rpc.RpcMethod;
@@ -60,22 +61,25 @@ final class ForwardMessages {
   /**
    * The terms on which a holder runs a query.
    *
-   * @param timestamp an issued snapshot, or {@link #APPLIED_POSITION}
+   * @param timestamp an issued snapshot
    * @param maxQueueNanos the holder refuses if its queries wait longer than this
+   * @param reportsReads whether the sender has yet to validate the result for a later snapshot
    */
-  record HolderRequest(long timestamp, long maxQueueNanos) {
-    /** Stands for the newest position that the holder has applied. */
-    static final long APPLIED_POSITION = -1;
-  }
+  record HolderRequest(long timestamp, long maxQueueNanos, @Since(value = 6, ignorable = true) boolean reportsReads) {}
+
+  /** The timestamps from {@code first} through {@code last}. */
+  record SnapshotInterval(long first, long last) {}
 
   /**
    * What a holder reports at the end of a result.
    *
-   * @param validity the timestamps at which the query has this result
-   * @param knownPoint the end of the holder's history, which includes {@code validity}
+   * @param validity the requested snapshot, which only cluster version 5 reads
+   * @param knownPoint the end of the holder's history, which includes that snapshot
+   * @param reads covers all statements on which the result depends, if it was requested
    */
   record HolderReport(
-      SnapshotInterval validity, Lineage.Point knownPoint, long executionNanos, boolean isLong) {}
+      SnapshotInterval validity, Lineage.Point knownPoint, long executionNanos, boolean isLong,
+      @Since(value = 6, ignorable = true) ReadRecorder.@Nullable Reads reads) {}
 
   /**
    * The next bytes of the result at {@code timestamp}. A holder's last part has a {@code report}.

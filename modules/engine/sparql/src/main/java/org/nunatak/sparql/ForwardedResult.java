@@ -86,8 +86,8 @@ final class ForwardedResult implements ResponseSink {
     report = holderReport;
   }
 
-  /** Discards what {@link #canWithhold} has accepted. */
-  void discardBuffer() {
+  @Override
+  public void discardOutput() {
     buffer.reset();
   }
 

@@ -1,6 +1,5 @@
 package org.nunatak.sparql;
 
-import org.jspecify.annotations.Nullable;
 import org.nunatak.sparql.evaluation.QueryShape;
 import org.nunatak.term.TermBatch;
 
@@ -10,8 +9,7 @@ public final class ParsedQuery {
   final QueryShape shape;
   final TermBatch parameters;
 
-  /** Whether the query comes from another node. */
-  boolean isForwarded;
+
 
   ParsedQuery(String text, QueryShape shape, TermBatch parameters) {
     this.text = text;
@@ -27,8 +25,5 @@ public final class ParsedQuery {
     return shape.hasService();
   }
 
-  /** Returns the predicates on which the result depends, or null for all. */
-  long @Nullable [] getPredicates(RequestOptions options) {
-    return options.usesInference() ? null : shape.getPredicates();
-  }
+
 }

@@ -13,10 +13,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.gateway.context.SnapshotInterval;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
-import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.PeerHealth;
 import org.nunatak.protocol.PeerState;
 import org.nunatak.rpc.Peer;
@@ -39,9 +37,7 @@ final class QueryForwarder {
   private static final Duration HEDGE_LIFETIME = Duration.ofSeconds(1);
 
   /** A whole result of a holder, of which nothing has been written yet. */
-  record HolderResult(List<byte[]> parts, SnapshotInterval validity, Lineage.Point knownPoint) {
-    void writeTo(ResponseSink sink, long timestamp) {
-      sink.setSnapshot(timestamp);
+  record HolderResult(List<byte[]> parts, ForwardMessages.HolderReport report) { void writeTo(ResponseSink sink) {
       for (int index = 0; index < parts.size(); index++) {
         sink.write(parts.get(index), parts.get(index).length, index == parts.size() - 1);
       }
@@ -177,7 +173,7 @@ final class QueryForwarder {
         ForwardMessages.HolderReport report = part.report();
         if (report != null) {
           recordReport(attempt, report, history);
-          return new HolderResult(parts, report.validity(), report.knownPoint());
+          return new HolderResult(parts, report);
         }
         isContinuing = true;
         addAttempt(attempt.peer(), attempt.queryId(), requestNextPart(attempt));

@@ -10,13 +10,16 @@ public interface ResponseSink {
     return false;
   }
 
-  /**
-   * Returns whether a result of one write of {@code length} bytes can still be discarded
-   * afterwards.
-   */
+  /** Returns whether {@link #discardOutput} can undo a further write of {@code length} bytes. */
   default boolean canWithhold(int length) {
     return false;
   }
+
+  /** Undoes all writes, each of which {@link #canWithhold} has accepted. */
+  default void discardOutput() {}
+
+  /** Follows the last write, and does the remaining work that may block. It releases no output. */
+  default void finishOutput() {}
 
   /**
    * Sends {@code data[0, length)} and blocks until the array may be reused. A small result is one

@@ -59,11 +59,9 @@ final class ShapeHistory {
   /** Fails for a query that is long, or whose result is too large to buffer. */
   final Credit forwarding = new Credit(3);
 
-  /** Fails for a query that ran ahead of its snapshot, and whose result was not valid there. */
-  final Credit speculation = new Credit(1);
 
-  /** On a holder, the number of further runs that record their lookups. */
-  final AtomicInteger recordedRunCount = new AtomicInteger();
+
+
 
   private final long shapeKey;
   private final AtomicLong executionNanos = new AtomicLong();

@@ -3,23 +3,16 @@ package org.nunatak.sparql;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.annotations.VisibleForTesting;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
-import org.nunatak.gateway.snapshot.Snapshot;
-import org.nunatak.gateway.snapshot.SnapshotPredictor;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
-import org.nunatak.query.ReadRecorder;
-import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.browse.SnapshotBrowser;
-import org.nunatak.sparql.evaluation.DatasetClause;
-import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.QueryShape;
 import org.nunatak.sparql.evaluation.RemoteClient;
@@ -42,10 +35,10 @@ public final class SparqlService {
   private final GraphStore graphStore;
   private final ChangeCounter changeCounter;
   private final QueryRouter router;
-  private final HolderRunner holderRunner;
-  private final ForwardServer forwardServer;
-  private final SnapshotPredictor predictor;
-  private volatile Consumer<RoundTrace> traceListener = _ -> {};
+  private final LocalExecutor executor;
+ private final QueryCoordinator.Services services;
+ private final ForwardServer forwardServer;
+private volatile Consumer<RoundTrace> traceListener = _ -> {};
 
   public SparqlService(
       Gateway gateway, QueryEngine engine, BulkWriters bulkWriters, SparqlSettings settings) {
@@ -61,9 +54,9 @@ public final class SparqlService {
     graphStore = new GraphStore(runner, updateRunner);
     changeCounter = new ChangeCounter(gateway, engine.getBulkReadExecutor());
     long prefixHash = settings.defaultPrefixes().computeHash();
-    predictor = gateway.getSnapshotPredictor();
-    router = new QueryRouter(gateway, engine, new QueryForwarder(gateway, prefixHash));
-    holderRunner = new HolderRunner(gateway);
+    router = new QueryRouter(gateway, inference);
+    executor = new LocalExecutor(runner, inference, router);
+    services = new QueryCoordinator.Services(gateway, router, new QueryForwarder(gateway, prefixHash), executor);
     forwardServer = new ForwardServer(gateway, prefixHash, this::executeForwarded);
     forwardServer.registerMethods();
   }
@@ -94,25 +87,36 @@ public final class SparqlService {
   /** Runs a query, streams its result, and returns the timestamp of its snapshot. */
   public long executeQuery(
       ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
-    return forwardQuery(query, options, runner.getGateway().getSnapshotTicket(), format, sink)
-        .orElseGet(() -> executeLocally(query, options, format, sink));
+    return Futures.await(
+        startQuery(query, options, runner.getGateway().getSnapshotTicket(), null, format, sink));
   }
 
-  private OptionalLong forwardQuery(
+  /**
+   * Like {@link #executeQuery}, but may return before the voters have confirmed the result. The
+   * caller must withhold what {@link ResponseSink#canWithhold} accepts until the future, which may
+   * complete on a protocol thread, has the timestamp.
+   *
+   * @param ticket the gateway's ticket from when the whole request had arrived
+   * @param grantPrediction present if {@code options} has unconfirmed grants
+   */
+  public CompletableFuture<Long> startQuery(
       ParsedQuery query,
       RequestOptions options,
       long ticket,
+      @Nullable GrantPrediction grantPrediction,
       ResultFormat format,
       ResponseSink sink) {
-    return router.routeQuery(
-        query,
-        findRoutedShape(query, options),
-        new QueryForwarder.Request(query.text, options, format, sink),
-        ticket);
-  }
-
-  @Nullable QueryShape findRoutedShape(ParsedQuery query, RequestOptions options) {
-    return options.usesInference() ? inference.findRecentShape(query.shape, options) : query.shape;
+    checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
+    RoundTrace trace = new RoundTrace();
+    QueryCoordinator.Request request = new QueryCoordinator.Request(query, options, ticket, false, format, sink);
+    QueryCoordinator coordinator = new QueryCoordinator(services, request, grantPrediction, trace);
+ return coordinator.startQuery()
+        .thenApply(timestamp -> {
+          if (!coordinator.hasRunElsewhere()) {
+            traceListener.accept(trace);
+          }
+          return timestamp;
+        });
   }
 
   private void executeForwarded(
@@ -123,171 +127,22 @@ public final class SparqlService {
       ForwardedResult result) {
     ParsedQuery query = parseQuery(message.text(), options);
     ForwardMessages.HolderRequest holderRequest = message.holderRequest();
+    RoundTrace trace = new RoundTrace();
     if (holderRequest != null) {
-      RoundTrace trace = new RoundTrace();
       result.setReport(
           trace.traceRequest(() ->
-              holderRunner.runQuery(
-                  query.shape.getColumnUsage().getShapeKey(),
-                  query.getPredicates(options),
-                  holderRequest,
-                  options.deadline(),
-                  (snapshot, recorder) ->
-                      writeResultAt(snapshot, recorder, query, options, format, result, trace))));
-      trace.addCall(ForwardMessages.START.name());
-      traceListener.accept(trace);
-      return;
+              executor.writeHolderResult(holderRequest, query, options, format, result, trace)));
+    } else {
+      QueryCoordinator.Request request = new QueryCoordinator.Request(query, options, ticket, true, format, result);
+      Futures.await(new QueryCoordinator(services, request, null, trace).startQuery());
     }
-    query.isForwarded = true;
-    Speculation.Outcome outcome =
-        speculateLocally(query, options, ticket, format, result).awaitOutcome();
-    if (!outcome.isValid()) {
-      result.discardBuffer();
-      executeAt(outcome.timestamp(), query, options, format, result);
-    }
-  }
-
-  private long executeLocally(
-      ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink) {
-    checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
-    RoundTrace trace = new RoundTrace();
-    long timestamp =
-        trace.traceRequest(() ->
-            DamageRetry.runQuery(
-                sink, output -> writeResult(query, options, format, output, trace)));
-    if (query.isForwarded) {
-      trace.addCall(ForwardMessages.START.name());
-    }
+    trace.addCall(ForwardMessages.START.name());
     traceListener.accept(trace);
-    return timestamp;
   }
 
-  /**
-   * Like {@link #executeQuery}, but if its predicates rarely change, the query runs during the
-   * round trip that confirms its snapshot. The caller must withhold what {@link
-   * ResponseSink#canWithhold} accepts until the returned speculation is confirmed. If it is
-   * refuted, the caller must discard that write and run the query at the current timestamp.
-   *
-   * @param ticket the gateway's ticket from when the whole request had arrived
-   */
-  public Speculation executeSpeculatively(
-      ParsedQuery query,
-      RequestOptions options,
-      long ticket,
-      ResultFormat format,
-      ResponseSink sink) {
-    OptionalLong timestamp = forwardQuery(query, options, ticket, format, sink);
-    return timestamp.isPresent()
-        ? Speculation.createConfirmed(timestamp.getAsLong())
-        : speculateLocally(query, options, ticket, format, sink);
-  }
-
-  private Speculation speculateLocally(
-      ParsedQuery query,
-      RequestOptions options,
-      long ticket,
-      ResultFormat format,
-      ResponseSink sink) {
-    if (options.snapshot().isPresent()) {
-      return Speculation.createConfirmed(executeLocally(query, options, format, sink));
-    }
-    Gateway gateway = runner.getGateway();
-    long[] predicates = query.getPredicates(options);
-    OptionalLong prediction = predictor.predictSnapshot(predicates);
-    CompletableFuture<Long> answer =
-        gateway.requestTimestamp(ticket, options.deadline().getRemaining());
-    if (answer.isDone()) {
-      return executeAt(Futures.await(answer), query, options, format, sink);
-    }
-    if (prediction.isEmpty()) {
-      long timestamp =
-          runner.awaitTimestamp(answer, query.shape.selectResolvedParameters(query.parameters));
-      return executeAt(timestamp, query, options, format, sink);
-    }
-
-    long assumedTimestamp = prediction.getAsLong();
-    Deadline deadline = options.deadline().createChild();
-    CompletableFuture<Speculation.Outcome> outcome =
-        answer
-            // A shared round trip may have started before this node heard of assumedTimestamp.
-            .thenApply(timestamp -> Math.max(timestamp, assumedTimestamp))
-            .thenCompose(timestamp ->
-                predictor
-                    .confirmSnapshot(predicates, assumedTimestamp, timestamp)
-                    .thenApply(isValid -> new Speculation.Outcome(timestamp, isValid)))
-            .whenComplete((result, failure) -> {
-              if (failure != null || !result.isValid()) {
-                deadline.cancel();
-              }
-            });
-    Speculation.GuardedSink guardedSink = new Speculation(outcome).guardSink(sink);
-    try {
-      executeLocally(query, options.withSnapshot(assumedTimestamp, deadline), format, guardedSink);
-    } catch (RuntimeException failure) {
-      return guardedSink.failRun(failure);
-    }
-    return guardedSink.finishRun();
-  }
-
-  private Speculation executeAt(
-      long timestamp,
-      ParsedQuery query,
-      RequestOptions options,
-      ResultFormat format,
-      ResponseSink sink) {
-    return Speculation.createConfirmed(
-        executeLocally(query, options.withSnapshot(timestamp, options.deadline()), format, sink));
-  }
-
-  private long writeResult(
-      ParsedQuery query,
-      RequestOptions options,
-      ResultFormat format,
-      ResponseSink sink,
-      RoundTrace trace) {
-    try (Snapshot snapshot = runner.openSnapshot(options)) {
-      writeResultAt(snapshot, null, query, options, format, sink, trace);
-      return snapshot.getTimestamp();
-    }
-  }
-
-  void writeResultAt(
-      Snapshot snapshot,
-      @Nullable ReadRecorder recorder,
-      ParsedQuery query,
-      RequestOptions options,
-      ResultFormat format,
-      ResponseSink sink,
-      RoundTrace trace) {
-    sink.setSnapshot(snapshot.getTimestamp());
-    long elapsedNanos =
-        Nesting.guardStack(() -> {
-          long startNanos = System.nanoTime();
-          if (options.usesInference()) {
-            inference.writeResult(
-                query.shape,
-                snapshot,
-                options,
-                sink,
-                (shape, runOptions, output) ->
-                    shape.writeResult(
-                        createEvaluation(query, runOptions, snapshot, recorder), format, output));
-          } else {
-            query.shape.writeResult(
-                createEvaluation(query, options, snapshot, recorder), format, sink);
-          }
-          return System.nanoTime() - startNanos;
-        });
-    QueryShape routedShape = findRoutedShape(query, options);
-    if (routedShape != null) {
-      recordDemand(routedShape.getColumnUsage(), options.deadline(), trace, elapsedNanos);
-    }
-  }
-
-  private QueryShape findShape(ParsedQuery query, RequestOptions options, Snapshot snapshot) {
-    return options.usesInference()
-        ? Nesting.guardStack(() -> inference.compileShape(query.shape, snapshot, options))
-        : query.shape;
+  @VisibleForTesting
+  @Nullable QueryShape findRoutedShape(ParsedQuery query, RequestOptions options) {
+    return router.findRoutedShape(query, options);
   }
 
   @VisibleForTesting
@@ -295,33 +150,9 @@ public final class SparqlService {
     return inference.getSchemaReadCount();
   }
 
-  private void recordDemand(
-      ColumnUsage usage, Deadline deadline, RoundTrace trace, long elapsedNanos) {
-    if (usage.getShapeKey() != ColumnUsage.NO_SHAPE_KEY && !deadline.isLongRequest()) {
-      int callCount = 0;
-      for (RoundTrace.Rounds rounds : trace.getRoundsByCause().values()) {
-        callCount += rounds.callCount();
-      }
-      if (callCount > 0) {
-        router.recordLocalRun(elapsedNanos);
-      }
-      runner
-          .getGateway()
-          .getReadCopies()
-          .recordQuery(usage.getShapeKey(), usage::listColumns, callCount, elapsedNanos);
-    }
-  }
-
   /** Returns the plan of a query; with {@code analyze}, runs it and adds the actual figures. */
   public String explainQuery(ParsedQuery query, RequestOptions options, boolean analyze) {
-    try (Snapshot snapshot = runner.openSnapshot(options)) {
-      RoundTrace trace = new RoundTrace();
-      String plan =
-          trace.traceRequest(() ->
-              findShape(query, options, snapshot)
-                  .explainPlan(createEvaluation(query, options, snapshot, null), analyze));
-      return analyze ? plan + trace.formatSummary() : plan;
-    }
+    return executor.explainQuery(query, options, analyze);
   }
 
   /**
@@ -351,17 +182,5 @@ public final class SparqlService {
     return graphStore;
   }
 
-  private Evaluation createEvaluation(
-      ParsedQuery query,
-      RequestOptions options,
-      Snapshot snapshot,
-      @Nullable ReadRecorder recorder) {
-    Evaluation evaluation =
-        recorder == null
-            ? runner.createEvaluation(snapshot, options)
-            : runner.createRecordedEvaluation(snapshot, options, recorder);
-    return query.shape.bindParameters(
-        evaluation.setDataset(DatasetClause.fromOptions(options, query.shape.getDataset())),
-        query.parameters);
-  }
+
 }

@@ -70,7 +70,7 @@ final class QueryForwarderTest {
                 listNodeIds(1, 2),
                 new QueryForwarder.Request(SMALL_QUERY, options, ResultFormat.TSV, (_, _, _) -> {}),
                 new ForwardMessages.HolderRequest(
-                    getGateway(0).getKnownTimestamp(), Long.MAX_VALUE),
+                    getGateway(0).getKnownTimestamp(), Long.MAX_VALUE, false),
                 new ShapeHistory(0),
                 forwarder.openResultAccount(options.deadline())))
         .isNull();

@@ -20,11 +20,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nunatak.gateway.Gateway;
-import org.nunatak.gateway.context.SnapshotInterval;
-import org.nunatak.gateway.read.RoundTrace;
-import org.nunatak.gateway.snapshot.Snapshot;
-import org.nunatak.query.ReadRecorder;
 
 /**
  * Queries that run on holders ahead of their snapshot, beside commits that change their answers.
@@ -95,12 +90,7 @@ final class QueryRouterTest {
       writer.join();
       answers.forEach(this::checkAnswer);
       assertThat(forwardedCount.sum()).isPositive();
-      assertThat(
-              IntStream.range(0, NODE_COUNT)
-                  .filter(node -> checkAbsentConstant(cluster, node))
-                  .count())
-          .isPositive();
-    }
+      }
   }
 
   @Test
@@ -130,38 +120,7 @@ final class QueryRouterTest {
     }
   }
 
-  /**
-   * Commits a constant after a run that lacked it. Returns whether the node had found the result to
-   * be valid for longer.
-   */
-  private boolean checkAbsentConstant(TestCluster cluster, int node) {
-    Gateway gateway = cluster.getCluster().getGateway(node);
-    SparqlService service = cluster.getService(node);
-    RequestOptions options = TestCluster.createOptions();
-    ReadRecorder recorder = new ReadRecorder();
-    cluster.runUpdate("INSERT DATA { :other :other %d }".formatted(node));
-    try (Snapshot snapshot = gateway.openSnapshot(options.deadline().getRemaining()).join()) {
-      service.writeResultAt(
-          snapshot,
-          recorder,
-          service.parseQuery(
-              TestCluster.PREFIXES + MARK_QUERY.formatted(commitCount.get()), options),
-          options,
-          ResultFormat.TSV,
-          (_, _, _) -> {},
-          new RoundTrace());
-      Supplier<SnapshotInterval> findInterval =
-          () ->
-              gateway
-                  .getReadCopies()
-                  .findUnchangedInterval(recorder.getReads().patterns(), snapshot.getTimestamp());
-      boolean isTracked = findInterval.get().first() < snapshot.getTimestamp();
-      commitNextValue(cluster);
-      gateway.getReadCopies().waitForApplied(highestTimestamp.get()).join();
-      assertThat(findInterval.get().last()).isLessThan(highestTimestamp.get());
-      return isTracked;
-    }
-  }
+
 
   private void commitNextValue(TestCluster cluster) {
     int value = commitCount.get();

@@ -5,10 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.nunatak.gateway.context.Column;
 import org.nunatak.gateway.context.ColumnRead;
-import org.nunatak.gateway.context.SnapshotInterval;
 import org.nunatak.protocol.Keyspace;
-import org.nunatak.protocol.PatternSet;
-import org.nunatak.protocol.Span;
 import org.nunatak.storage.key.Key;
 
 /** Reports queries that make nodes copy columns, and checks the columns that a node has. */
@@ -59,55 +56,6 @@ record ColumnLookups(RunContext context, Checkers checkers, TermGenerator vocabu
               read.getTimestamp(),
               List.of(Column.createSpan(Keyspace.POS, predicate)),
               Quads.flatten(keysByObject));
-      checkUnchangedInterval(
-          session, PatternSet.WILDCARD, predicate, PatternSet.WILDCARD, read.getTimestamp());
-    }
-    for (Key quad : vocabulary.pickKnownQuads(PREDICATES_PER_QUERY)) {
-      checkUnchangedInterval(
-          session, quad.first(), quad.second(), PatternSet.WILDCARD, read.getTimestamp());
-      checkUnchangedInterval(
-          session, PatternSet.WILDCARD, quad.second(), quad.third(), read.getTimestamp());
-    }
-  }
-
-  /**
-   * Checks that a pattern has the same matches at {@code timestamp} and at both ends of its
-   * interval.
-   */
-  private void checkUnchangedInterval(
-      Session session, long subject, long predicate, long object, long timestamp) {
-    SnapshotInterval interval =
-        session
-            .getNode()
-            .getGateway()
-            .getReadCopies()
-            .findUnchangedInterval(
-                new long[] {subject, predicate, object, PatternSet.WILDCARD}, timestamp);
-    if (interval.first() == interval.last()) {
-      return;
-    }
-    context.recorder().countEvent("unchanged interval");
-    Span span =
-        subject != PatternSet.WILDCARD
-            ? createPairSpan(Keyspace.SPO, subject, predicate)
-            : object != PatternSet.WILDCARD
-                ? createPairSpan(Keyspace.POS, predicate, object)
-                : Column.createSpan(Keyspace.POS, predicate);
-    context
-        .history()
-        .runAt(
-            interval.last(),
-            () -> {
-              long[] keys = Quads.flatten(context.history().listKeys(span, timestamp));
-              for (long end : List.of(interval.first(), interval.last())) {
-                checkers
-                    .snapshotContents()
-                    .checkKeys("an unchanged interval on " + session, end, List.of(span), keys);
-              }
-            });
-  }
-
-  private static Span createPairSpan(Keyspace keyspace, long first, long second) {
-    return Span.of(keyspace, new Key(first, second, 0, 0), new Key(first, second + 1, 0, 0));
+      }
   }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.clustersimulation;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -49,11 +50,15 @@ final class Readers {
 
   CompletableFuture<Snapshot> openSnapshot(Session session) {
     long lowerBound = checkers.monotonicSnapshots().getHighestTimestamp();
+    OptionalLong prediction = session.getNode().getGateway().getSnapshotPredictor().predictSnapshot();
     return session
         .call("snapshot", gateway -> gateway.openSnapshot(TIMEOUT))
         .thenApply(snapshot -> {
           checkers.monotonicSnapshots().checkSnapshot(session, lowerBound, snapshot.getTimestamp());
-          return snapshot;
+ if (prediction.isPresent() && prediction.getAsLong() < snapshot.getTimestamp()) {
+   new CompleteChangeWindows(context).checkWindow(session, prediction.getAsLong(), snapshot.getTimestamp());
+ }
+ return snapshot;
         });
   }
 

@@ -40,6 +40,8 @@ final class ReferenceModel {
   private final Map<Key, Change> changesByMarker = new HashMap<>();
   private final Map<Long, Change> changesByLoadId = new HashMap<>();
   private final Map<Long, LogRecord.Commit> commitsByPosition = new HashMap<>();
+  private final NavigableMap<Long, List<Key>> changedQuadsByPosition = new TreeMap<>();
+  private final NavigableMap<Long, LogRecord> mintingsByPosition = new TreeMap<>();
   private final Map<Key, Long> positionsByMarker = new HashMap<>();
   private final NavigableMap<Long, List<Runnable>> tasksByPosition = new TreeMap<>();
   private final List<ChangeListener> changeListeners = new ArrayList<>();
@@ -118,6 +120,9 @@ final class ReferenceModel {
     recordListeners.forEach(listener -> listener.accept(record));
     if (record instanceof LogRecord.Commit commit) {
       commitsByPosition.put(recordPosition, commit);
+    }
+    if (record instanceof LogRecord.Intern || record instanceof LogRecord.InternStaged) {
+      mintingsByPosition.put(recordPosition, record);
     }
     Change change = findChange(record);
     if (change != null) {
@@ -224,6 +229,16 @@ final class ReferenceModel {
   }
 
   /** Describes the versions of {@code key}, for an error message. */
+  /** Returns the quads that have a version in (afterPosition, lastPosition]. */
+  List<Key> listChangedQuads(long afterPosition, long lastPosition) {
+    return changedQuadsByPosition.subMap(afterPosition, false, lastPosition, true).values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns the records that mint terms in (afterPosition, lastPosition]. */
+  Collection<LogRecord> listMintings(long afterPosition, long lastPosition) {
+    return mintingsByPosition.subMap(afterPosition, false, lastPosition, true).values();
+  }
+
   String describeKey(IndexOrder order, Key key) {
     return key + " with versions " + getVersions(order).get(key);
   }
@@ -233,7 +248,8 @@ final class ReferenceModel {
   }
 
   private void addVersion(Key quad, long timestamp, boolean isPresent) {
-    Quads.getKeysByOrder(quad)
+    changedQuadsByPosition.computeIfAbsent(timestamp, _ -> new ArrayList<>()).add(quad);
+ Quads.getKeysByOrder(quad)
         .forEach((order, key) ->
             getVersions(order)
                 .computeIfAbsent(key, _ -> new TreeMap<>())

@@ -1,5 +1,6 @@
 package org.nunatak.server.http;
 
+import org.nunatak.sparql.GrantPrediction;
 import com.google.common.collect.ImmutableSetMultimap;
 import java.time.Duration;
 import java.util.Collection;
@@ -94,7 +95,7 @@ public final class GrantAuthorizer {
             new GrantPrediction(
                 GraphAccess.createReadOnly(readableGraphs),
                 rules.handle((current, failure) ->
-                    failure == null && current.revision() == localRules.revision())));
+                    failure == null && current.revision() == localRules.revision()), exchange::getAccess));
         return;
       }
     }

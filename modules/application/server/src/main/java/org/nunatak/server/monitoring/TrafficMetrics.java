@@ -18,10 +18,12 @@ public final class TrafficMetrics {
 
   private final MeterRegistry registry;
   private final DistributionSummary roundsPerQuery;
+ private final Counter repeatedQueries;
   private final Map<String, CauseCounters> countersByCause = new ConcurrentHashMap<>();
 
   public TrafficMetrics(MeterRegistry registry) {
     this.registry = registry;
+    repeatedQueries = Counter.builder("nunatak.query.repeated").description("Queries that ran again because a commit had changed what they read").register(registry);
     roundsPerQuery =
         DistributionSummary.builder("nunatak.query.rounds")
             .description("Rounds of reads from other nodes per query, its snapshot aside")
@@ -45,6 +47,7 @@ public final class TrafficMetrics {
 
   public void recordQuery(RoundTrace trace) {
     roundsPerQuery.record(trace.getRoundCount());
+ if (trace.isRepeated()) { repeatedQueries.increment(); }
     trace
         .getRoundsByCause()
         .forEach((cause, rounds) -> {

@@ -14,8 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.runtime.StoreException;
-import org.nunatak.server.http.GrantPrediction;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Parameters;
@@ -144,16 +142,23 @@ final class ResultResponse implements ResponseSink {
   }
 
   @Override
+  public void discardOutput() {
+    exchange.discardResponseBody();
+    writtenBytes = 0;
+  }
+
+  @Override
+  public void finishOutput() {
+    exchange.sealResponseBody();
+  }
+
+  @Override
   public void setSnapshot(long snapshot) {
     exchange.setSnapshot(positionToTimestamp.applyAsLong(snapshot));
   }
 
   @Override
   public void write(byte[] data, int length, boolean last) {
-    GrantPrediction prediction = exchange.getGrantPrediction();
-    if (prediction != null && !(last && canWithhold(length)) && !prediction.isConfirmed().join()) {
-      throw new StoreException(StoreException.Code.CANCELLED, "the predicted grants are outdated");
-    }
     if (writtenBytes < LARGE_RESULT_BYTES && writtenBytes + length >= LARGE_RESULT_BYTES && !last) {
       exchange.reserveMemory(LARGE_RESULT_HELD_BYTES);
     }

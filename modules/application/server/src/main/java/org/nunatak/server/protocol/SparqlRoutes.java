@@ -13,7 +13,7 @@ import org.nunatak.load.parse.RdfSource;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.OverloadController;
-import org.nunatak.server.http.GrantPrediction;
+import org.nunatak.sparql.GrantPrediction;
 import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.MediaTypes;
@@ -27,7 +27,6 @@ import org.nunatak.sparql.ChangeCounts;
 import org.nunatak.sparql.ParsedQuery;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.SparqlService;
-import org.nunatak.sparql.Speculation;
 
 /** The SPARQL 1.1 Protocol. */
 public record SparqlRoutes(
@@ -179,65 +178,14 @@ public record SparqlRoutes(
               query, options.withAccess(exchange.getAccess()), explain.equals("analyze")));
       return CompletableFuture.completedFuture(null);
     }
-    GrantPrediction prediction = exchange.getGrantPrediction();
-    // A call of another endpoint cannot be withheld like a result.
-    return prediction == null || query.hasService()
-        ? runQuery(exchange, query, options.withAccess(exchange.getAccess()))
-        : runWithPrediction(exchange, query, options, prediction);
-  }
-
-  /** Withholds the result or failure, and runs the query again if the prediction was wrong. */
-  private CompletableFuture<Void> runWithPrediction(
-      HttpExchange exchange,
-      ParsedQuery query,
-      RequestOptions options,
-      GrantPrediction prediction) {
-    CompletableFuture<Void> result =
-        CompletableFuture.completedFuture(options)
-            .thenCompose(_ -> runQuery(exchange, query, options));
-    return result
-        .handle((_, _) -> prediction)
-        .thenCompose(GrantPrediction::isConfirmed)
-        .thenCompose(isConfirmed ->
-            isConfirmed
-                ? result
-                : prediction
-                    .isConfirmed()
-                    .thenComposeAsync(
-                        _ -> {
-                          exchange.discardResponseBody();
-                          return runQuery(
-                              exchange, query, options.withAccess(exchange.getAccess()));
-                        },
-                        Thread::startVirtualThread));
-  }
-
-  private CompletableFuture<Void> runQuery(
-      HttpExchange exchange, ParsedQuery query, RequestOptions options) {
-    // Parsing can take seconds, and a forwarded query opens its snapshot on another node.
-    Futures.await(options.deadline().getAuthorization().confirmAt(0));
     ResultResponse response = new ResultResponse(exchange, query.getForm(), timelines::toTimestamp);
-
-    Speculation speculation =
-        service.executeSpeculatively(
-            query, options, exchange.getSnapshotTicket(), response.getFormat(), response);
-    exchange.sealResponseBody();
-    return speculation
-        .outcome()
-        .thenCompose(outcome ->
-            outcome.isValid()
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.runAsync(
-                    () -> {
-                      exchange.discardResponseBody();
-                      service.executeQuery(
-                          query,
-                          options.withSnapshot(outcome.timestamp(), options.deadline()),
-                          response.getFormat(),
-                          response);
-                      exchange.sealResponseBody();
-                    },
-                    Thread::startVirtualThread));
+    return service.startQuery(
+        query,
+        options,
+        exchange.getSnapshotTicket(),
+        exchange.getGrantPrediction(),
+        response.getFormat(),
+        response);
   }
 
   private void executeUpdate(HttpExchange exchange, String text) throws IOException {

@@ -48,12 +48,7 @@ public interface ReadCopies extends AutoCloseable {
    */
   boolean hasColumns();
 
-  /**
-   * Returns timestamps around {@code timestamp} at all of which the same statements match {@code
-   * patterns}, which are as in a {@link org.nunatak.protocol.PatternSet}. Only the changes of
-   * copied predicates are known.
-   */
-  SnapshotInterval findUnchangedInterval(long[] patterns, long timestamp);
+
 
   /** Records that a query looks up {@code key}, wherever that is stored. */
   void recordLookup(IndexOrder order, Key key);

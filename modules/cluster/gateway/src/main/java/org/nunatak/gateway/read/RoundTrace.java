@@ -30,6 +30,7 @@ public final class RoundTrace {
 
   private final Map<String, Rounds> roundsByCause = new TreeMap<>();
   private int hopCount;
+ private boolean isRepeated;
 
   /** Calls {@code request} on this thread and adds its rounds to this trace. */
   public <T> T traceRequest(Supplier<T> request) {
@@ -39,6 +40,15 @@ public final class RoundTrace {
   /** Adds a round of one call that another node has made for the request. */
   public void addCall(String cause) {
     roundsByCause.merge(cause, new Rounds(HOPS_PER_ROUND, 1), Rounds::add);
+  }
+
+  /** Records that the request runs more than once. */
+  public void markRepeated() {
+    isRepeated = true;
+  }
+
+  public boolean isRepeated() {
+    return isRepeated;
   }
 
   /** Returns the rounds by the name of their method. */

@@ -1,63 +1,40 @@
 package org.nunatak.gateway.snapshot;
 
-import java.util.OptionalLong;
+import org.nunatak.protocol.ChangeWindow;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
-import org.nunatak.gateway.context.SnapshotInterval;
-import org.nunatak.replica.PredicateChanges;
-
+import java.util.OptionalLong;
 /**
- * Finds earlier snapshots in which some predicates have the same statements as in the current one.
- * Null {@code predicates} stand for all. See journal/speculative-queries.md. Thread-safe.
+ * Chooses the snapshot at which a query starts before the voters have named the current one, and
+ * bounds the differences between the two. See journal/validation-by-key.md. Thread-safe.
  */
-public final class SnapshotPredictor {
-  /** A node that is more log entries behind could not confirm a prediction soon. */
+public record SnapshotPredictor(GatewayContext context) {
+  /** A node that is more log entries behind could not validate a query soon. */
   private static final long MAX_LAG = 1000;
 
-  private final GatewayContext context;
-  private final PredicateChanges changes;
-
-  public SnapshotPredictor(GatewayContext context) {
-    this.context = context;
-    changes = context.replica().getPredicateChanges();
-  }
-
-  /**
-   * Returns an issued snapshot for which no healthy replica has to wait, or nothing if {@code
-   * predicates} may have changed since.
-   */
-  public OptionalLong predictSnapshot(long @Nullable [] predicates) {
+  /** Returns the newest issued snapshot that this node has applied, unless the node lags. */
+  public OptionalLong predictSnapshot() {
     long knownTimestamp = context.leaderTracker().getKnownSnapshot();
-    long timestamp = Math.min(knownTimestamp, changes.getDeliveredPosition());
-    return knownTimestamp - changes.getPosition() <= MAX_LAG
-            && changes.findLastChange(predicates) <= timestamp
-            && isRetained(timestamp)
+    long timestamp = Math.min(knownTimestamp, context.replica().getAppliedPosition());
+    return timestamp > 0 && knownTimestamp - timestamp <= MAX_LAG && isRetained(timestamp)
         ? OptionalLong.of(timestamp)
         : OptionalLong.empty();
   }
 
-  /** Returns positions at which {@code predicates} are known to be as at {@code timestamp}. */
-  public SnapshotInterval findUnchangedInterval(long @Nullable [] predicates, long timestamp) {
-    long position = Math.min(changes.getPosition(), context.replica().getAppliedPosition());
-    SnapshotInterval interval = new SnapshotInterval(changes.findLastChange(predicates), position);
-    return interval.containsTimestamp(timestamp) ? interval : SnapshotInterval.of(timestamp);
-  }
-
   /**
-   * Returns whether a read of {@code predicates} at {@code assumedTimestamp} can replace one at
-   * {@code timestamp}. It waits briefly for the log.
+   * Returns a bound on the changes from the snapshot {@code predictedTimestamp} to the one at
+   * {@code timestamp}, which is not older. It waits briefly for the log.
    */
-  public CompletableFuture<Boolean> confirmSnapshot(
-      long @Nullable [] predicates, long assumedTimestamp, long timestamp) {
-    if (assumedTimestamp == timestamp) {
-      return CompletableFuture.completedFuture(true);
+  public CompletableFuture<ChangeWindow> findChanges(long predictedTimestamp, long timestamp) {
+    if (predictedTimestamp == timestamp) {
+      return CompletableFuture.completedFuture(ChangeWindow.EMPTY);
     }
     return context
         .waitForAppliedOrTimeout(timestamp)
         .thenApply(_ ->
-            findUnchangedInterval(predicates, assumedTimestamp).containsTimestamp(timestamp)
-                && isRetained(assumedTimestamp));
+            isRetained(predictedTimestamp)
+                ? context.replica().getRecentChanges().findChanges(predictedTimestamp, timestamp)
+                : ChangeWindow.UNKNOWN);
   }
 
   private boolean isRetained(long timestamp) {

@@ -1,18 +1,13 @@
 package org.nunatak.sequencer.committed;
 
+import org.nunatak.protocol.ChangeSummary;
 import com.google.common.base.Suppliers;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.TermShards;
-import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -28,14 +23,14 @@ public final class IndexedRecord {
   private final RangeMap rangeMap;
   private final Supplier<CommitRanges> commitRanges;
   private final Supplier<int[]> termShards;
-  private final Supplier<long[]> commitPredicates;
+  private final Supplier<ChangeSummary> changes;
 
   public IndexedRecord(LogRecord record, RangeMap rangeMap) {
     this.record = record;
     this.rangeMap = rangeMap;
     commitRanges = Suppliers.memoize(() -> findRanges((LogRecord.Commit) record, rangeMap));
     termShards = Suppliers.memoize(() -> findShards(((LogRecord.Intern) record).terms()));
-    commitPredicates = Suppliers.memoize(() -> findPredicates((LogRecord.Commit) record));
+    changes = Suppliers.memoize(() -> ChangeSummary.summarizeRecord(record));
   }
 
   public LogRecord getRecord() {
@@ -54,24 +49,11 @@ public final class IndexedRecord {
     return termShards.get();
   }
 
-  /** Returns the predicates of the statements that the record changes, or null for any. */
-  public long @Nullable [] getChangedPredicates() {
-    return switch (record) {
-      case LogRecord.Commit _ -> commitPredicates.get();
-      case LogRecord.Publish _ -> null;
-      default -> LongArrays.EMPTY_ARRAY;
-    };
-  }
+  public ChangeSummary getChanges() {
+ return changes.get();
+}
 
-  private static long[] findPredicates(LogRecord.Commit commit) {
-    LongSet predicates = new LongOpenHashSet();
-    for (long[] quads : List.of(commit.adds(), commit.retractions())) {
-      for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
-        predicates.add(quads[offset + 1]);
-      }
-    }
-    return predicates.toLongArray();
-  }
+
 
   private static CommitRanges findRanges(LogRecord.Commit commit, RangeMap rangeMap) {
     BitSet touchedIndexes = new BitSet(rangeMap.getRanges().size());

@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.delivery;
 
+import org.nunatak.protocol.ChangeSummary;
+import org.nunatak.runtime.ClusterVersion;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,14 +46,14 @@ public final class LogServer {
 
   private final ServedLog log;
   private final HeldRequests heldRequests;
-  private final BatchPredicates batchPredicates;
+  private final BatchChanges batchChanges;
   private final Map<Long, Subscription> subscriptionsByNode = new HashMap<>();
 
-  public LogServer(EventLoop loop, Executor ioExecutor, ServedLog log) {
+  public LogServer(EventLoop loop, Executor ioExecutor, ServedLog log, ClusterVersion clusterVersion) {
     this.ioExecutor = ioExecutor;
     largeEntryExecutor = MoreExecutors.newSequentialExecutor(ioExecutor);
     this.log = log;
-    batchPredicates = new BatchPredicates(log);
+    batchChanges = new BatchChanges(log, clusterVersion);
     heldRequests = new HeldRequests(loop, log::getLastPosition);
   }
 
@@ -156,14 +158,11 @@ public final class LogServer {
         break;
       }
     }
-    return last == null
-        ? new LogFetch.Idle()
-        : new LogFetch.Batch(
-            entries,
-            last.position(),
-            last.hash(),
-            changesRanges,
-            batchPredicates.findPredicates(logEntries.subList(0, entryCount)));
+    if (last == null) {
+      return new LogFetch.Idle();
+    }
+    ChangeSummary changes = batchChanges.findChanges(logEntries.subList(0, entryCount));
+    return new LogFetch.Batch(entries, last.position(), last.hash(), changesRanges, changes.predicates(), changes.keys());
   }
 
   /**

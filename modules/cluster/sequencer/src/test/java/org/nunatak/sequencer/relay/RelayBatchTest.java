@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.relay;
 
+import org.nunatak.runtime.ClusterVersion;
+import org.nunatak.runtime.ProgramVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -47,7 +49,7 @@ final class RelayBatchTest {
             NodeMemory.getStandalone().getSystemAccount().openChild("relay"),
             () -> ClusterState.EMPTY);
     EventLoop loop = new Simulation(1).addNode("relay").getEnvironment().createEventLoop("control");
-    LogServer server = new LogServer(loop, Runnable::run, log);
+    LogServer server = new LogServer(loop, Runnable::run, log, new ClusterVersion(ProgramVersion.CURRENT));
     for (long base : new long[] {10, 20}) {
       log.addEntries(
           LongStream.rangeClosed(1, 3)

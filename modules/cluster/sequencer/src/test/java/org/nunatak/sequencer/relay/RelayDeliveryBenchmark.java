@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.relay;
 
+import org.nunatak.runtime.ClusterVersion;
+import org.nunatak.runtime.ProgramVersion;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,8 +63,7 @@ final class RelayDeliveryBenchmark {
     server =
         new LogServer(
             new Simulation(1).addNode("relay").getEnvironment().createEventLoop("control"),
-            Runnable::run,
-            log);
+            Runnable::run, log, new ClusterVersion(ProgramVersion.CURRENT));
     for (int nodeId = 1; nodeId <= MEMBER_COUNT; nodeId++) {
       List<Span> spans = state.getRangeMap().getStoredSpans(nodeId).getSpans();
       requests.add(

@@ -1,5 +1,6 @@
 package org.nunatak.query.distributed;
 
+import org.nunatak.query.access.RecordingSource;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
@@ -192,7 +193,7 @@ final class ScanSamples {
     return keysByOrder.getValue(
         new RangeCount(order, rangeCount & -Integer.highestOneBit(rangeCount / 4 + 1)),
         () ->
-            ColumnSource.unwrapSource(RestrictedSource.unwrapForSampling(source))
+            ColumnSource.unwrapSource(RestrictedSource.unwrapForSampling(RecordingSource.unwrapForSampling(source)))
                     instanceof ClusterSource cluster
                 ? cluster.sampleRanges(order, count)
                 : source.sampleKeys(order, List.of(KeyInterval.ALL), count * rangeCount));

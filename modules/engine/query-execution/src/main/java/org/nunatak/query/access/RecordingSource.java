@@ -1,24 +1,23 @@
 package org.nunatak.query.access;
 
+import org.nunatak.storage.read.RunCounts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.protocol.PatternSet;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 
 /**
- * Reports the key prefix of every read of another source. It implements each method itself and
- * never exposes that source, so a method that is added to the interfaces either fails to compile or
+ * Reports the key prefix of every read of another source. It implements each method itself, so a method that is added to the interfaces either fails to compile or
  * reads through the recorded ones.
  */
 public final class RecordingSource implements StatementSource {
-  /** Receives patterns, as in a {@link PatternSet}, on any thread. */
+  /** Receives key prefixes on any thread. */
   public interface Listener {
-    /** Returns false if further patterns are of no use. */
-    boolean recordLookup(long[] pattern);
+    /** Returns false if further prefixes are of no use. */
+    boolean recordPrefixes(IndexOrder order, Prefixes prefixes);
   }
 
   private final StatementSource base;
@@ -27,6 +26,11 @@ public final class RecordingSource implements StatementSource {
   public RecordingSource(StatementSource base, Listener listener) {
     this.base = base;
     this.listener = listener;
+  }
+
+  /** Returns {@code source} without this decorator, for samples that only divide work. */
+  public static StatementSource unwrapForSampling(StatementSource source) {
+    return source instanceof RecordingSource recording ? recording.base : source;
   }
 
   @Override
@@ -95,12 +99,8 @@ public final class RecordingSource implements StatementSource {
     public void seekPrefixes(Prefixes prefixes, int firstIndex) {
       // An existence test seeks again in the same prefixes after each match.
       if (!isRecorded(prefixes, firstIndex)) {
-        int index = 0;
-        while (index < prefixes.count()
-            && recordPrefix(prefixes.getStart(index), prefixes.length())) {
-          index++;
-        }
-        recordedPrefixes = prefixes;
+        listener.recordPrefixes(order, prefixes);
+recordedPrefixes = prefixes;
       }
       base.seekPrefixes(prefixes, firstIndex);
     }
@@ -127,11 +127,9 @@ public final class RecordingSource implements StatementSource {
     }
 
     private boolean recordPrefix(Key key, int length) {
-      long[] pattern = PatternSet.createUniversalPattern();
-      for (int column = 0; column < length; column++) {
-        pattern[order.getQuadColumn(column)] = Keys.getValue(key, column);
-      }
-      return listener.recordLookup(pattern);
+      long[][] columns = new long[length][];
+      Arrays.setAll(columns, column -> new long[] {Keys.getValue(key, column)});
+      return listener.recordPrefixes(order, new Prefixes(columns, length, 1));
     }
 
     @Override
@@ -147,6 +145,11 @@ public final class RecordingSource implements StatementSource {
     @Override
     public void setFilterHint(long value) {
       base.setFilterHint(value);
+    }
+
+    @Override
+    public void setRunCounts(RunCounts counts) {
+      base.setRunCounts(counts);
     }
 
     @Override

@@ -11,7 +11,6 @@ import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ReadRecorder;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.RequestOptions;
-import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 
 /** Opens snapshots and evaluations on one node. Thread-safe. */
@@ -44,14 +43,7 @@ public final class QueryRunner {
     return Futures.await(requestSnapshot(options));
   }
 
-  /**
-   * Waits for {@code timestamp}, and during its round trip gets the IDs of {@code terms} into the
-   * cache.
-   */
-  public long awaitTimestamp(CompletableFuture<Long> timestamp, TermBatch terms) {
-    CompletableFuture<Void> ids = gateway.getTermResolver().prefetchIds(terms);
-    return Futures.await(ids.isDone() ? timestamp : ids.thenCompose(_ -> timestamp));
-  }
+
 
   public CompletableFuture<Snapshot> requestSnapshot(RequestOptions options) {
     Duration timeout = options.deadline().getRemaining();

@@ -10,7 +10,6 @@ import org.apache.jena.query.Query;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.apache.jena.sparql.core.Var;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ResultSink;
@@ -18,7 +17,6 @@ import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.table.QueryMemory;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.sparql.QueryForm;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.ResultFormat;
@@ -27,7 +25,6 @@ import org.nunatak.sparql.results.RowWriter;
 import org.nunatak.sparql.syntax.QuerySyntax;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
-import org.nunatak.term.TermDictionary;
 
 /** A compiled query, shared by all queries that differ only in their parameters. Thread-safe. */
 public final class QueryShape {
@@ -102,15 +99,9 @@ public final class QueryShape {
     return plan.getColumnUsage();
   }
 
-  /** See {@link PreparedQuery#getPredicates}. */
-  public long @Nullable [] getPredicates() {
-    return form == QueryForm.DESCRIBE ? null : plan.getPredicates();
-  }
 
-  /** See {@link QueryEngine#lookUpPredicates}. */
-  public void lookUpPredicates(QueryEngine engine, TermDictionary dictionary, Deadline deadline) {
-    engine.lookUpPredicates(plan, dictionary, deadline);
-  }
+
+
 
   public boolean hasService() {
     return plan.hasService();
@@ -134,6 +125,11 @@ public final class QueryShape {
       terms.addTerm(fixedTerms, index);
     }
     return terms.buildView();
+  }
+
+  /** Returns whether a run would look up other constants besides its parameters. */
+  public boolean hasUnresolvedConstants() {
+    return plan.getUnresolvedTerms().getCount() > 0;
   }
 
   public Evaluation bindParameters(Evaluation evaluation, TermBatch parameters) {

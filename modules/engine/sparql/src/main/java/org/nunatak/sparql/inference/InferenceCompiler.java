@@ -1,5 +1,7 @@
 package org.nunatak.sparql.inference;
 
+import org.nunatak.query.ReadRecorder;
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import java.util.List;
@@ -81,11 +83,13 @@ public final class InferenceCompiler {
   /**
    * Has {@code writer} run {@code shape} with inference. A shape that is compiled for the cached
    * schema runs while the replicas confirm that schema, and its first write waits for them.
+   * The schema is among the reads that {@code recorder} receives.
    */
   public void writeResult(
       QueryShape shape,
       Snapshot snapshot,
       RequestOptions options,
+      @Nullable ReadRecorder recorder,
       ResponseSink sink,
       ResultWriter writer) {
     SchemaCache.Lookup lookup = startLookup(snapshot, options);
@@ -96,6 +100,7 @@ public final class InferenceCompiler {
             ? null
             : shapes.findValue(new Key(shape, candidate.getId()));
     if (predicted != null) {
+ requireNonNull(candidate).recordReads(recorder);
       Deadline deadline = options.deadline().createChild();
       lookup.cancelUnlessConfirmed(deadline);
       try {
@@ -112,7 +117,7 @@ public final class InferenceCompiler {
     }
     // The cache may be too small for the compiled shape, so the request accounts for it to its end.
     try (MemoryAccount memory = openAccount(options)) {
-      writer.writeResult(compileShape(shape, snapshot, options, lookup, memory), options, sink);
+      writer.writeResult(compileShape(shape, snapshot, options, lookup, recorder, memory), options, sink);
     }
   }
 
@@ -134,7 +139,7 @@ public final class InferenceCompiler {
   /** Returns {@code shape} with inference, for the user of {@code options} at {@code snapshot}. */
   public QueryShape compileShape(QueryShape shape, Snapshot snapshot, RequestOptions options) {
     try (MemoryAccount memory = openAccount(options)) {
-      return compileShape(shape, snapshot, options, startLookup(snapshot, options), memory);
+      return compileShape(shape, snapshot, options, startLookup(snapshot, options), null, memory);
     }
   }
 
@@ -146,11 +151,11 @@ public final class InferenceCompiler {
       QueryShape shape,
       Snapshot snapshot,
       RequestOptions options,
-      SchemaCache.Lookup lookup,
-      MemoryAccount memory) {
+      SchemaCache.Lookup lookup, @Nullable ReadRecorder recorder, MemoryAccount memory) {
     Deadline deadline = options.deadline();
     SchemaReader reader = new SchemaReader(runner.createEvaluation(snapshot, options), memory);
     Schema schema = lookup.awaitSchema(reader);
+ schema.recordReads(recorder);
     return shapes.getValue(
             new Key(shape, schema.getId()),
             () -> {

@@ -1,5 +1,7 @@
 package org.nunatak.sparql.inference;
 
+import org.jspecify.annotations.Nullable;
+import org.nunatak.query.ReadRecorder;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Iterables;
@@ -151,6 +153,14 @@ final class Schema {
       }
     }
     return patterns.build().toArray();
+  }
+
+  /** Tells {@code recorder}, if there is one, that a result depends on this schema. */
+  void recordReads(@Nullable ReadRecorder recorder) {
+    if (recorder != null) {
+      recorder.recordPatterns(listPatterns());
+      recorder.recordAbsentVocabulary(vocabulary, vocabularyIds);
+    }
   }
 
   /** Answers a lookup. The snapshot of {@code reader} must have this schema. */
