@@ -1,19 +1,20 @@
 package org.nunatak.protocol;
 
-import java.util.Arrays;
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.HashCommon;
-import org.nunatak.storage.key.IndexOrder;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import org.nunatak.term.IriTemplates;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
+
 /**
  * An upper bound on what consecutive log entries change in the whole cluster. Each batch of the log
  * has one, so every node can tell whether a read at one snapshot is also valid at a later one.

@@ -1,8 +1,9 @@
 package org.nunatak.protocol;
 
-import org.nunatak.storage.key.IndexOrder;
 import java.util.List;
+import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
+
 /** An upper bound on the differences between two snapshots. */
 public record ChangeWindow(List<ChangeSummary> summaries) {
   public static final ChangeWindow EMPTY = new ChangeWindow(List.of());

@@ -57,7 +57,7 @@ final class CopySession implements AutoCloseable {
       long byteCount) {}
 
   final StatementCopies statements;
-  
+
   final ColumnTerms columnTerms;
   final TermFileSet termFiles;
   final CopyBudget budget;
@@ -97,7 +97,7 @@ final class CopySession implements AutoCloseable {
     termFiles =
         new TermFileSet(directory.openDirectory("lexicon"), environment.getBackgroundExecutor());
     columnTerms = new ColumnTerms(directory.openDirectory("terms"), environment::halt);
-    
+
     recentTerms = new TermCache(environment.getMemory(), shareBytes);
     statements =
         new StatementCopies(
@@ -202,7 +202,7 @@ final class CopySession implements AutoCloseable {
     statements.close();
     termFiles.close();
     recentTerms.close();
-    
+
     columnTerms.close();
     termIdMemory.close();
     versionMemory.close();
@@ -237,29 +237,27 @@ final class CopySession implements AutoCloseable {
     }
   }
 
-  private void applyLog(
-      long afterPosition, long position, List<LogFetch.Entry> entries) { statements.skipTo(afterPosition);
-    
+  private void applyLog(long afterPosition, long position, List<LogFetch.Entry> entries) {
+    statements.skipTo(afterPosition);
+
     appliedRecords.addValue(entries.size(), context.loop().getNanoTime());
     for (LogFetch.Entry entry : entries) {
       LogRecord record = LogRecord.decode(entry.payload());
 
       switch (record) {
         case LogRecord.Commit commit -> statements.addCommit(commit, entry.position());
-case LogRecord.Intern intern -> recentTerms.addTerms(intern.predictedIds(), intern.terms());
+        case LogRecord.Intern intern -> recentTerms.addTerms(intern.predictedIds(), intern.terms());
         case LogRecord.Publish publish -> {
           loadPrefetcher.publishLoad(publish, entry.position());
           if (publish.correction() != null) {
             statements.addCommit(publish.correction(), entry.position());
           }
           columnTermFetcher.requestPass();
-          
         }
         default -> {}
       }
     }
 
-    
     statements.advanceTo(position);
   }
 

@@ -147,8 +147,6 @@ public final class NodeReadCopies implements ReadCopies {
     return nodeIds;
   }
 
-
-
   @Override
   public boolean hasColumns() {
     return !servedColumns.isEmpty();

@@ -1,11 +1,11 @@
 package org.nunatak.replica;
 
-import org.nunatak.protocol.ChangeSummary;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ChangeSummary;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
@@ -47,7 +47,6 @@ final class LogFollower implements LogSubscription.Subscriber {
   LogFollower(ReplicaContext context, Runnable relayChangeListener) {
     this.context = context;
     this.relayChangeListener = relayChangeListener;
-    
   }
 
   /** Returns the relay of the last request, or null if that went to a voter. Thread-safe. */
@@ -150,7 +149,9 @@ final class LogFollower implements LogSubscription.Subscriber {
             listener.handleLog(afterPosition, advance.position(), List.of(), SpanSet.EMPTY);
           }
         }
-        context.writer().apply(advance instanceof LogFetch.Batch batch ? batch.withoutChanges() : advance);
+        context
+            .writer()
+            .apply(advance instanceof LogFetch.Batch batch ? batch.withoutChanges() : advance);
       }
       case LogFetch.FilterRequired _ -> filterHolder = null;
       case LogFetch.Diverged _ ->

@@ -2,9 +2,10 @@ package org.nunatak.replica;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import org.nunatak.protocol.ChangeSummary;
 import org.nunatak.protocol.ChangeWindow;
-import java.util.List;
+
 /** The change summaries of the last batches of the log that this node has received. Thread-safe. */
 public final class RecentChanges {
   /** A query needs the last round trip, or on an idle node the time since the last heartbeat. */

@@ -231,8 +231,7 @@ final class ReplicaWriter {
   private void writePosition() {
     AppliedState state = applier.getState();
     if (state.position() > loggedPosition) {
-      writeDelivery(
-          new LogFetch.Batch(List.of(), state.position(), state.hash(), false), () -> {});
+      writeDelivery(new LogFetch.Batch(List.of(), state.position(), state.hash(), false), () -> {});
     }
   }
 

@@ -1,11 +1,13 @@
 package org.nunatak.replica;
 
-import org.nunatak.protocol.ChangeSummary;
-import org.nunatak.protocol.ChangeWindow;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nunatak.protocol.ChangeSummary;
+import org.nunatak.protocol.ChangeWindow;
+
 final class RecentChangesTest {
   private final RecentChanges changes = new RecentChanges();
 

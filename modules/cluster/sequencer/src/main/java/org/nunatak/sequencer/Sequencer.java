@@ -166,7 +166,8 @@ public final class Sequencer implements AutoCloseable {
         RaftLog.open(
             environment, loop, directory, transport, self.peer(), isFounder, new LogListener());
     ServedLog servedLog = new VoterLog(log, committedLog);
-    logServer = new LogServer(loop, environment.getIoExecutor(), servedLog, transport.getClusterVersion());
+    logServer =
+        new LogServer(loop, environment.getIoExecutor(), servedLog, transport.getClusterVersion());
     tailServer = new TailServer(loop, environment.getIoExecutor(), servedLog);
     historyServer = new HistoryServer(environment, log, committedLog);
     registerHandlers();

@@ -43,7 +43,6 @@ public final class PreparedQuery {
   /** The IDs of the constants, once all are in the store. An ID never changes; absence can. */
   private volatile long @Nullable [] fixedIds;
 
-  
   private volatile boolean hasLookedUpFixedTerms;
 
   /** {@code original} is the query of which this is a variant, if any. */
@@ -126,10 +125,6 @@ public final class PreparedQuery {
     }
     return Longs.concat(parameterIds, ids);
   }
-
-
-
-
 
   /** Returns the constants that are no parameters, until a run has looked them up. */
   public TermBatch getUnresolvedTerms() {

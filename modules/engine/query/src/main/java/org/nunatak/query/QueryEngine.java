@@ -196,8 +196,6 @@ public final class QueryEngine implements AutoCloseable {
         null);
   }
 
-
-
   /** Runs a query to its end. A long one calls {@code sink} on other threads. */
   public void executeQuery(PreparedQuery query, QueryRequest request, ResultSink sink) {
     try (RunningQuery running = admitQuery(request);
@@ -334,8 +332,10 @@ public final class QueryEngine implements AutoCloseable {
           new SampleQuery(search, bindings, Map.of()),
           request,
           null,
-          (sample, _, sampleBindings, _) ->
-              { recorder.startQuery(sample.getQuery(), sampleBindings); recorder.finishQuery(); });
+          (sample, _, sampleBindings, _) -> {
+            recorder.startQuery(sample.getQuery(), sampleBindings);
+            recorder.finishQuery();
+          });
     }
     TextSearch index = request.hasUncommittedAdds() ? null : textSearch;
     new RankedSearchPlanner(search, bindings, statistics, index, request.beginUnobservedRead())

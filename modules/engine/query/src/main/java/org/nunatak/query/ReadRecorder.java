@@ -1,10 +1,8 @@
 package org.nunatak.query;
 
-import org.nunatak.protocol.ChangeWindow;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.Predicate;
-import org.nunatak.query.access.Prefixes;
 import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -12,10 +10,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.protocol.ChangeWindow;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Placeholders;
+import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RecordingSource;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.Operands;
@@ -40,6 +41,7 @@ import org.nunatak.term.TermKind;
 public final class ReadRecorder implements RecordingSource.Listener {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int PATTERN_LIMIT = 1 << 12;
+
   /** The most lookups of one query, including repeated ones. */
   private static final int LOOKUP_LIMIT = 2 * PATTERN_LIMIT;
 
@@ -165,7 +167,11 @@ public final class ReadRecorder implements RecordingSource.Listener {
       if (column == Pattern.Quad.OBJECT || kind == TermKind.IRI || kind == TermKind.BLANK) {
         long[] pattern = PatternSet.createUniversalPattern();
         pattern[column] = placeholder;
-        lookups.addElements(lookups.size(), pattern); } } return true; }
+        lookups.addElements(lookups.size(), pattern);
+      }
+    }
+    return true;
+  }
 
   /** Records that the current query reads other than through its source and its dictionary. */
   public void recordUnobservedReads() {
@@ -241,12 +247,13 @@ public final class ReadRecorder implements RecordingSource.Listener {
             ? new QueryReads(lastQuery.triplePatterns(), null)
             : lastQuery;
     for (long[] triplePattern : reads.triplePatterns()) {
-      var _ = reads.anyLookupMatches(
-          triplePattern,
-          intersection -> {
-            patterns.addPattern(intersection, 0);
-            return false;
-          });
+      var _ =
+          reads.anyLookupMatches(
+              triplePattern,
+              intersection -> {
+                patterns.addPattern(intersection, 0);
+                return false;
+              });
     }
     lastQuery = NO_READS;
   }
@@ -289,13 +296,19 @@ public final class ReadRecorder implements RecordingSource.Listener {
     return new Reads(Placeholders.resolve(result, placeholders), usedTerms.buildView());
   }
 
-  /** Narrows {@code lookup} to {@code pattern}, or returns false if they are disjoint. A placeholder differs from every ID that the query has seen. */
+  /**
+   * Narrows {@code lookup} to {@code pattern}, or returns false if they are disjoint. A placeholder
+   * differs from every ID that the query has seen.
+   */
   private static boolean intersectPatterns(long[] lookup, long[] pattern) {
     for (int column = 0; column < WIDTH; column++) {
       if (lookup[column] == PatternSet.WILDCARD) {
         lookup[column] = pattern[column];
       } else if (pattern[column] != PatternSet.WILDCARD && pattern[column] != lookup[column]) {
-        return false; } } return true;
+        return false;
+      }
+    }
+    return true;
   }
 
   private List<long[]> listTriplePatterns(LogicalQuery query, Bindings bindings) {

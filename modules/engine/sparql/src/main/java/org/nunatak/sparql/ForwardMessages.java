@@ -1,13 +1,13 @@
 package org.nunatak.sparql;
 
-import org.nunatak.query.ReadRecorder;
-import org.nunatak.runtime.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Lineage;
+import org.nunatak.query.ReadRecorder;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.Since;
 
 /** The calls by which one node runs a client's query on another and pulls its serialized result. */
 final class ForwardMessages {
@@ -65,7 +65,10 @@ final class ForwardMessages {
    * @param maxQueueNanos the holder refuses if its queries wait longer than this
    * @param reportsReads whether the sender has yet to validate the result for a later snapshot
    */
-  record HolderRequest(long timestamp, long maxQueueNanos, @Since(value = 6, ignorable = true) boolean reportsReads) {}
+  record HolderRequest(
+      long timestamp,
+      long maxQueueNanos,
+      @Since(value = 6, ignorable = true) boolean reportsReads) {}
 
   /** The timestamps from {@code first} through {@code last}. */
   record SnapshotInterval(long first, long last) {}
@@ -78,7 +81,10 @@ final class ForwardMessages {
    * @param reads covers all statements on which the result depends, if it was requested
    */
   record HolderReport(
-      SnapshotInterval validity, Lineage.Point knownPoint, long executionNanos, boolean isLong,
+      SnapshotInterval validity,
+      Lineage.Point knownPoint,
+      long executionNanos,
+      boolean isLong,
       @Since(value = 6, ignorable = true) ReadRecorder.@Nullable Reads reads) {}
 
   /**

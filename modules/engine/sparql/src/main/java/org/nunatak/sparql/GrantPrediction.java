@@ -1,8 +1,9 @@
 package org.nunatak.sparql;
 
 import java.util.concurrent.CompletableFuture;
-import org.nunatak.gateway.access.GraphAccess;
 import java.util.function.Supplier;
+import org.nunatak.gateway.access.GraphAccess;
+
 /**
  * A user's grants under rules that the voters have not confirmed yet. Nothing that is read with
  * them may leave the cluster unless {@code isConfirmed} completes with true.

@@ -1,21 +1,22 @@
 package org.nunatak.sparql;
 
 import java.util.concurrent.CompletableFuture;
-import org.nunatak.sparql.evaluation.DatasetClause;
-import org.nunatak.sparql.evaluation.Evaluation;
-import org.nunatak.protocol.Futures;
-import org.nunatak.gateway.Gateway;
-import org.nunatak.storage.key.IndexOrder;
-import org.nunatak.sparql.inference.InferenceCompiler;
-import org.nunatak.sparql.syntax.Nesting;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.protocol.PatternSet;
-import org.nunatak.sparql.evaluation.QueryRunner;
-import org.nunatak.sparql.evaluation.QueryShape;
-import org.nunatak.query.ReadRecorder;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.query.ReadRecorder;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.sparql.evaluation.DatasetClause;
+import org.nunatak.sparql.evaluation.Evaluation;
+import org.nunatak.sparql.evaluation.QueryRunner;
+import org.nunatak.sparql.evaluation.QueryShape;
+import org.nunatak.sparql.inference.InferenceCompiler;
+import org.nunatak.sparql.syntax.Nesting;
+import org.nunatak.storage.key.IndexOrder;
+
 /** Runs a query once, on this node and at a given snapshot. Thread-safe and blocking. */
 final class LocalExecutor {
   /** A holder reports more reads than this in a coarser form. */
@@ -33,7 +34,12 @@ final class LocalExecutor {
 
   /** Writes the result at the snapshot of {@code options}, and reports its reads. */
   void writeResult(
-      ParsedQuery query, RequestOptions options, @Nullable ReadRecorder recorder, ResultFormat format, ResponseSink sink, RoundTrace trace) {
+      ParsedQuery query,
+      RequestOptions options,
+      @Nullable ReadRecorder recorder,
+      ResultFormat format,
+      ResponseSink sink,
+      RoundTrace trace) {
     try (Snapshot snapshot = runner.openSnapshot(options)) {
       writeResultAt(snapshot, recorder, query, options, format, sink, trace);
     }
@@ -41,7 +47,12 @@ final class LocalExecutor {
 
   /** Writes the result of a query that another node has sent to this node's read copies. */
   ForwardMessages.HolderReport writeHolderResult(
-      ForwardMessages.HolderRequest request, ParsedQuery query, RequestOptions options, ResultFormat format, ResponseSink sink, RoundTrace trace) {
+      ForwardMessages.HolderRequest request,
+      ParsedQuery query,
+      RequestOptions options,
+      ResultFormat format,
+      ResponseSink sink,
+      RoundTrace trace) {
     Gateway gateway = runner.getGateway();
     long timestamp = request.timestamp();
     try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(timestamp))) {
@@ -81,7 +92,8 @@ final class LocalExecutor {
     sink.setSnapshot(snapshot.getTimestamp());
     InferenceCompiler.ResultWriter writer =
         (shape, runOptions, output) ->
-            shape.writeResult(createEvaluation(query, runOptions, snapshot, recorder), format, output);
+            shape.writeResult(
+                createEvaluation(query, runOptions, snapshot, recorder), format, output);
     long elapsedNanos =
         Nesting.guardStack(() -> {
           long startNanos = System.nanoTime();
@@ -109,7 +121,10 @@ final class LocalExecutor {
 
   /** Gets the IDs of the constants of {@code query} into the cache, in one round. */
   CompletableFuture<Void> prefetchConstants(ParsedQuery query) {
-    return runner.getGateway().getTermResolver().prefetchIds(query.shape.selectResolvedParameters(query.parameters));
+    return runner
+        .getGateway()
+        .getTermResolver()
+        .prefetchIds(query.shape.selectResolvedParameters(query.parameters));
   }
 
   private QueryShape findShape(ParsedQuery query, RequestOptions options, Snapshot snapshot) {

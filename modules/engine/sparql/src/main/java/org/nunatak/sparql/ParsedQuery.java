@@ -9,8 +9,6 @@ public final class ParsedQuery {
   final QueryShape shape;
   final TermBatch parameters;
 
-
-
   ParsedQuery(String text, QueryShape shape, TermBatch parameters) {
     this.text = text;
     this.shape = shape;
@@ -24,6 +22,4 @@ public final class ParsedQuery {
   public boolean hasService() {
     return shape.hasService();
   }
-
-
 }

@@ -1,32 +1,34 @@
 package org.nunatak.sparql;
 
-import org.nunatak.protocol.ChangeWindow;
-import java.util.concurrent.CompletableFuture;
-import org.nunatak.runtime.DamagedReplicaException;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import org.nunatak.protocol.Futures;
-import org.nunatak.gateway.Gateway;
-import org.nunatak.protocol.Lineage;
 import java.util.List;
-import org.nunatak.runtime.memory.MemoryAccount;
-import org.jspecify.annotations.Nullable;
 import java.util.OptionalLong;
-import org.nunatak.protocol.PatternSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.nunatak.query.ReadRecorder;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.SnapshotPredictor;
+import org.nunatak.protocol.ChangeWindow;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Lineage;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.query.ReadRecorder;
+import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.StoreException;
-import com.google.common.util.concurrent.Uninterruptibles;
-import static java.util.Objects.requireNonNull;
+import org.nunatak.runtime.memory.MemoryAccount;
+
 /**
  * Owns one query from its arrival until its result is released. See journal/validation-by-key.md.
  *
- * <p>An attempt chooses a node, a snapshot and grants, runs the query, and withholds the output. The
- * first attempt does not wait for the voters: it uses this node's newest snapshot S and its applied
- * grants, and records what it reads. Once the voters have named the current snapshot T, the attempt
- * is valid if they have confirmed the grants and the log shows no change of those reads in (S, T].
- * Its result is then that of T, and is reported as such.
+ * <p>An attempt chooses a node, a snapshot and grants, runs the query, and withholds the output.
+ * The first attempt does not wait for the voters: it uses this node's newest snapshot S and its
+ * applied grants, and records what it reads. Once the voters have named the current snapshot T, the
+ * attempt is valid if they have confirmed the grants and the log shows no change of those reads in
+ * (S, T]. Its result is then that of T, and is reported as such.
  *
  * <p>Neither output nor a failure leaves an attempt that is not valid; the query runs again, at T
  * and with confirmed grants. An attempt that is expensive, or whose output cannot be withheld, is
@@ -78,11 +80,14 @@ final class QueryCoordinator {
 
   private boolean mayPredictSnapshot = true;
   private int damageCount;
- private boolean hasRunElsewhere;
+  private boolean hasRunElsewhere;
 
   /** {@code grantPrediction} is present if the request's options have unconfirmed grants. */
   QueryCoordinator(
-      Services services, Request request, @Nullable GrantPrediction grantPrediction, RoundTrace trace) {
+      Services services,
+      Request request,
+      @Nullable GrantPrediction grantPrediction,
+      RoundTrace trace) {
     this.services = services;
     this.request = request;
     this.grantPrediction = grantPrediction;
@@ -215,7 +220,8 @@ final class QueryCoordinator {
                 .fetchResult(
                     holders.nodeIds(),
                     createForwardedRequest(),
-                    new ForwardMessages.HolderRequest(timestamp, holders.maxQueueNanos(), changes != null),
+                    new ForwardMessages.HolderRequest(
+                        timestamp, holders.maxQueueNanos(), changes != null),
                     holders.history(),
                     memory);
         if (result == null || !sharesHistory(result.report().knownPoint())) {
@@ -261,14 +267,16 @@ final class QueryCoordinator {
         return;
       }
       SnapshotPredictor predictor = services.gateway().getSnapshotPredictor();
-      OptionalLong prediction = mayPredictSnapshot ? predictor.predictSnapshot() : OptionalLong.empty();
+      OptionalLong prediction =
+          mayPredictSnapshot ? predictor.predictSnapshot() : OptionalLong.empty();
       CompletableFuture<Long> answer = requestCurrentTimestamp(prediction.orElse(0));
       if (needsConstants
           && (query.shape.hasUnresolvedConstants() || (prediction.isEmpty() && !answer.isDone()))) {
         Futures.await(services.executor().prefetchConstants(query), options.deadline());
       }
       if (prediction.isEmpty()
-          || (answer.isDone() && Futures.await(answer) <= services.gateway().getAppliedPosition())) {
+          || (answer.isDone()
+              && Futures.await(answer) <= services.gateway().getAppliedPosition())) {
         timestamp = Futures.await(answer);
         return;
       }
@@ -281,7 +289,9 @@ final class QueryCoordinator {
     private CompletableFuture<Long> requestCurrentTimestamp(long issuedTimestamp) {
       if (currentTimestamp == null) {
         currentTimestamp =
-            services.gateway().requestTimestamp(request.ticket(), options.deadline().getRemaining());
+            services
+                .gateway()
+                .requestTimestamp(request.ticket(), options.deadline().getRemaining());
       }
       currentTimestamp = currentTimestamp.thenApply(current -> Math.max(current, issuedTimestamp));
       return currentTimestamp;

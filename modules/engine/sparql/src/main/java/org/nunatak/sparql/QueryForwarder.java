@@ -37,7 +37,8 @@ final class QueryForwarder {
   private static final Duration HEDGE_LIFETIME = Duration.ofSeconds(1);
 
   /** A whole result of a holder, of which nothing has been written yet. */
-  record HolderResult(List<byte[]> parts, ForwardMessages.HolderReport report) { void writeTo(ResponseSink sink) {
+  record HolderResult(List<byte[]> parts, ForwardMessages.HolderReport report) {
+    void writeTo(ResponseSink sink) {
       for (int index = 0; index < parts.size(); index++) {
         sink.write(parts.get(index), parts.get(index).length, index == parts.size() - 1);
       }

@@ -1,21 +1,22 @@
 package org.nunatak.sparql;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import org.nunatak.protocol.ClusterState;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import org.nunatak.query.column.ColumnUsage;
 import java.time.Duration;
-import org.nunatak.gateway.Gateway;
-import org.nunatak.sparql.inference.InferenceCompiler;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import org.nunatak.protocol.NodeInfo;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.nunatak.sparql.evaluation.QueryShape;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.read.RoundTrace;
+import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.NodeInfo;
+import org.nunatak.query.column.ColumnUsage;
+import org.nunatak.sparql.evaluation.QueryShape;
+import org.nunatak.sparql.inference.InferenceCompiler;
+
 /** Finds the other nodes that should run a query. See journal/forwarded-queries.md. Thread-safe. */
 final class QueryRouter {
   /** Running a query here takes about this many times the CPU time that it takes on a holder. */
@@ -63,7 +64,8 @@ final class QueryRouter {
       return null;
     }
     ShapeHistory history = histories.getHistory(usage.getShapeKey());
-    long maxQueueNanos = Math.max(MIN_QUEUE_LIMIT.toNanos(), LOCAL_COST_FACTOR * meanLocalNanos.get());
+    long maxQueueNanos =
+        Math.max(MIN_QUEUE_LIMIT.toNanos(), LOCAL_COST_FACTOR * meanLocalNanos.get());
     return history.forwarding.tryAcquire() ? new Holders(nodeIds, history, maxQueueNanos) : null;
   }
 
@@ -83,11 +85,12 @@ final class QueryRouter {
     // A shape goes to the same few nodes each time, because they have its statistics and its plan.
     Collections.rotate(
         dataNodeIds, Objects.hash(gateway.getNodeId(), query.shape.getColumnUsage().getShapeKey()));
-    return dataNodeIds;
+    return List.copyOf(dataNodeIds);
   }
 
   /** Tells the read copies what a query that has run on this node has cost. */
-  void recordLocalRun(ParsedQuery query, RequestOptions options, RoundTrace trace, long elapsedNanos) {
+  void recordLocalRun(
+      ParsedQuery query, RequestOptions options, RoundTrace trace, long elapsedNanos) {
     QueryShape shape = findRoutedShape(query, options);
     if (shape == null
         || shape.getColumnUsage().getShapeKey() == ColumnUsage.NO_SHAPE_KEY
@@ -103,6 +106,8 @@ final class QueryRouter {
           meanNanos -> meanNanos + (elapsedNanos - meanNanos) / LOCAL_AVERAGE_LENGTH);
     }
     ColumnUsage usage = shape.getColumnUsage();
-    gateway.getReadCopies().recordQuery(usage.getShapeKey(), usage::listColumns, callCount, elapsedNanos);
+    gateway
+        .getReadCopies()
+        .recordQuery(usage.getShapeKey(), usage::listColumns, callCount, elapsedNanos);
   }
 }

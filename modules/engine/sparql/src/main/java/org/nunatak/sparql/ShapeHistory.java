@@ -59,10 +59,6 @@ final class ShapeHistory {
   /** Fails for a query that is long, or whose result is too large to buffer. */
   final Credit forwarding = new Credit(3);
 
-
-
-
-
   private final long shapeKey;
   private final AtomicLong executionNanos = new AtomicLong();
 

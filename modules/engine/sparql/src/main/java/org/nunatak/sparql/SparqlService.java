@@ -36,9 +36,9 @@ public final class SparqlService {
   private final ChangeCounter changeCounter;
   private final QueryRouter router;
   private final LocalExecutor executor;
- private final QueryCoordinator.Services services;
- private final ForwardServer forwardServer;
-private volatile Consumer<RoundTrace> traceListener = _ -> {};
+  private final QueryCoordinator.Services services;
+  private final ForwardServer forwardServer;
+  private volatile Consumer<RoundTrace> traceListener = _ -> {};
 
   public SparqlService(
       Gateway gateway, QueryEngine engine, BulkWriters bulkWriters, SparqlSettings settings) {
@@ -56,7 +56,9 @@ private volatile Consumer<RoundTrace> traceListener = _ -> {};
     long prefixHash = settings.defaultPrefixes().computeHash();
     router = new QueryRouter(gateway, inference);
     executor = new LocalExecutor(runner, inference, router);
-    services = new QueryCoordinator.Services(gateway, router, new QueryForwarder(gateway, prefixHash), executor);
+    services =
+        new QueryCoordinator.Services(
+            gateway, router, new QueryForwarder(gateway, prefixHash), executor);
     forwardServer = new ForwardServer(gateway, prefixHash, this::executeForwarded);
     forwardServer.registerMethods();
   }
@@ -108,9 +110,11 @@ private volatile Consumer<RoundTrace> traceListener = _ -> {};
       ResponseSink sink) {
     checkArgument(ResultFormat.getSupported(query.getForm()).contains(format), "%s", format);
     RoundTrace trace = new RoundTrace();
-    QueryCoordinator.Request request = new QueryCoordinator.Request(query, options, ticket, false, format, sink);
+    QueryCoordinator.Request request =
+        new QueryCoordinator.Request(query, options, ticket, false, format, sink);
     QueryCoordinator coordinator = new QueryCoordinator(services, request, grantPrediction, trace);
- return coordinator.startQuery()
+    return coordinator
+        .startQuery()
         .thenApply(timestamp -> {
           if (!coordinator.hasRunElsewhere()) {
             traceListener.accept(trace);
@@ -133,7 +137,8 @@ private volatile Consumer<RoundTrace> traceListener = _ -> {};
           trace.traceRequest(() ->
               executor.writeHolderResult(holderRequest, query, options, format, result, trace)));
     } else {
-      QueryCoordinator.Request request = new QueryCoordinator.Request(query, options, ticket, true, format, result);
+      QueryCoordinator.Request request =
+          new QueryCoordinator.Request(query, options, ticket, true, format, result);
       Futures.await(new QueryCoordinator(services, request, null, trace).startQuery());
     }
     trace.addCall(ForwardMessages.START.name());
@@ -181,6 +186,4 @@ private volatile Consumer<RoundTrace> traceListener = _ -> {};
   public GraphStore getGraphStore() {
     return graphStore;
   }
-
-
 }

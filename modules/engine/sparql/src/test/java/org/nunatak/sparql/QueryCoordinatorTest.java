@@ -1,38 +1,40 @@
 package org.nunatak.sparql;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeAll;
-import java.io.ByteArrayOutputStream;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import org.nunatak.protocol.Futures;
-import org.nunatak.gateway.Gateway;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import com.google.common.reflect.Reflection;
-import java.nio.charset.StandardCharsets;
-import org.nunatak.runtime.StoreException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.nunatak.rpc.Transport;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.Futures;
+import org.nunatak.rpc.Transport;
+import org.nunatak.runtime.StoreException;
+
 /** Queries that have started before their snapshot, which includes a further commit, is known. */
 @Timeout(60)
 final class QueryCoordinatorTest {
   private static final String RDFS = "http://www.w3.org/2000/01/rdf-schema#";
   private static final int WIDE_VALUE_COUNT = 200;
   private static final int FILLER_COUNT = 500;
-private static final int WITHHELD_BYTES = 1000;
+  private static final int WITHHELD_BYTES = 1000;
 
   private static TestCluster cluster;
   private static int termCount;
@@ -65,7 +67,10 @@ private static final int WITHHELD_BYTES = 1000;
 
   /** {@code NEW} is replaced by a word that no term in the lexicon contains. */
   @ParameterizedTest
-  @CsvSource(delimiterString = "<=", quoteCharacter = '`', textBlock =
+  @CsvSource(
+      delimiterString = "<=",
+      quoteCharacter = '`',
+      textBlock =
           """
           DESCRIBE :NEW ?v { :node :link ?n . ?n :value ?v } <= :NEW :other 1
           DESCRIBE ?r { :item :link ?n BIND(IRI(CONCAT(STR(?n), 'NEW')) AS ?r) } <= :nodeNEW :value 1
@@ -115,7 +120,10 @@ private static final int WITHHELD_BYTES = 1000;
       QueryCoordinatorTest run = new QueryCoordinatorTest();
 
       run.checkResultAfterUpdate(
-          query, options, "INSERT DATA { %s }".formatted(quadTemplate.replace("NEW", word).replace("WORD", templateName)));
+          query,
+          options,
+          "INSERT DATA { %s }"
+              .formatted(quadTemplate.replace("NEW", word).replace("WORD", templateName)));
 
       assertThat(run.isRepeated).isTrue();
       assertThat(readLines(query, options.withSnapshot(previousTimestamp, options.deadline())))
@@ -124,7 +132,11 @@ private static final int WITHHELD_BYTES = 1000;
   }
 
   @ParameterizedTest
-  @CsvSource(delimiterString = "<=", quoteCharacter = '`', textBlock = """
+  @CsvSource(
+      delimiterString = "<=",
+      quoteCharacter = '`',
+      textBlock =
+          """
           SELECT * { :item :link ?n . ?n :value ?v } <= :NEW :value 1 ; :link :node
           SELECT * { :item :link ?n . ?n a :Node } <= :NEW a :Node
           SELECT * { :node ?p ?v } <= :NEW :value 1
@@ -138,7 +150,8 @@ private static final int WITHHELD_BYTES = 1000;
   void runsAQueryOnceIfOnlyOtherKeysChange(String query, String quadTemplate) {
     String quads = quadTemplate.replace("NEW", "new%dx".formatted(termCount++));
 
-    checkResultAfterUpdate(query, TestCluster.createOptions(), "INSERT DATA { %s }".formatted(quads));
+    checkResultAfterUpdate(
+        query, TestCluster.createOptions(), "INSERT DATA { %s }".formatted(quads));
 
     assertThat(isRepeated).isFalse();
   }
@@ -147,7 +160,10 @@ private static final int WITHHELD_BYTES = 1000;
   void repeatsAQueryAfterARetraction() {
     cluster.runUpdate("INSERT DATA { :retracted :value 1 }");
 
-    checkResultAfterUpdate("ASK { :retracted :value ?v }", TestCluster.createOptions(), "DELETE DATA { :retracted :value 1 }");
+    checkResultAfterUpdate(
+        "ASK { :retracted :value ?v }",
+        TestCluster.createOptions(),
+        "DELETE DATA { :retracted :value 1 }");
 
     assertThat(isRepeated).isTrue();
   }
@@ -159,7 +175,8 @@ private static final int WITHHELD_BYTES = 1000;
     String query = "SELECT * { :node :parent ?v }";
     RequestOptions options = TestCluster.createOptions().withInference();
 
-    checkResultAfterUpdate(query, options, "INSERT DATA { %s <%ssubPropertyOf> :parent }".formatted(property, RDFS));
+    checkResultAfterUpdate(
+        query, options, "INSERT DATA { %s <%ssubPropertyOf> :parent }".formatted(property, RDFS));
 
     assertThat(isRepeated).isTrue();
   }
@@ -169,7 +186,8 @@ private static final int WITHHELD_BYTES = 1000;
   void releasesNothingWithoutAQuorum(String query) {
     CompletableFuture<Long> result = startQuery(query, TestCluster.createOptions());
 
-    currentTimestamp.completeExceptionally(new StoreException(StoreException.Code.UNAVAILABLE, "no quorum"));
+    currentTimestamp.completeExceptionally(
+        new StoreException(StoreException.Code.UNAVAILABLE, "no quorum"));
 
     assertThatThrownBy(() -> Futures.await(result)).hasMessageContaining("no quorum");
     assertThat(sink.isStreaming).isFalse();
@@ -199,7 +217,8 @@ private static final int WITHHELD_BYTES = 1000;
         () ->
             Futures.forward(
                 CompletableFuture.completedFuture(query)
-                    .thenCompose(_ -> service.startQuery(query, options, 0, null, getFormat(text), sink)),
+                    .thenCompose(
+                        _ -> service.startQuery(query, options, 0, null, getFormat(text), sink)),
                 result);
     Thread thread = Thread.ofPlatform().start(run);
     while (thread.isAlive() && !isWaitingForValidation(thread)) {
@@ -210,7 +229,9 @@ private static final int WITHHELD_BYTES = 1000;
 
   private static boolean isWaitingForValidation(Thread thread) {
     return Arrays.stream(thread.getStackTrace())
-        .anyMatch(frame -> frame.getMethodName().equals("validateResult") || frame.getMethodName().equals("requireValidReads"));
+        .anyMatch(frame ->
+            frame.getMethodName().equals("validateResult")
+                || frame.getMethodName().equals("requireValidReads"));
   }
 
   /** Also ignores the registration of messages, which the node's first service handles. */
@@ -226,7 +247,9 @@ private static final int WITHHELD_BYTES = 1000;
   }
 
   private static ResultFormat getFormat(String query) {
-    return query.startsWith("ASK") ? ResultFormat.JSON : query.startsWith("SELECT") ? ResultFormat.TSV : ResultFormat.N_TRIPLES;
+    return query.startsWith("ASK")
+        ? ResultFormat.JSON
+        : query.startsWith("SELECT") ? ResultFormat.TSV : ResultFormat.N_TRIPLES;
   }
 
   private static List<String> readLines(String query, RequestOptions options) {

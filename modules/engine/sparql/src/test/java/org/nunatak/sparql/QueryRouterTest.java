@@ -90,7 +90,7 @@ final class QueryRouterTest {
       writer.join();
       answers.forEach(this::checkAnswer);
       assertThat(forwardedCount.sum()).isPositive();
-      }
+    }
   }
 
   @Test
@@ -119,8 +119,6 @@ final class QueryRouterTest {
       assertThat(forwardedCount.sum()).isPositive();
     }
   }
-
-
 
   private void commitNextValue(TestCluster cluster) {
     int value = commitCount.get();

@@ -56,6 +56,6 @@ record ColumnLookups(RunContext context, Checkers checkers, TermGenerator vocabu
               read.getTimestamp(),
               List.of(Column.createSpan(Keyspace.POS, predicate)),
               Quads.flatten(keysByObject));
-      }
+    }
   }
 }

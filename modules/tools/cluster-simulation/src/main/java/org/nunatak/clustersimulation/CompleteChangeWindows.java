@@ -1,17 +1,19 @@
 package org.nunatak.clustersimulation;
 
-import org.nunatak.protocol.ChangeWindow;
-import org.nunatak.storage.key.Key;
 import java.util.List;
-import org.nunatak.protocol.LogRecord;
 import org.apache.jena.graph.NodeFactory;
+import org.nunatak.protocol.ChangeWindow;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Placeholders;
-import org.nunatak.term.TermBatch;
 import org.nunatak.protocol.TermShards;
+import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermBatch;
+
 /**
- * Promise 2 for a query that starts at a predicted snapshot: the window by which a node validates it
- * has every statement that differs at the current snapshot, and every term that was minted since.
+ * Promise 2 for a query that starts at a predicted snapshot: the window by which a node validates
+ * it has every statement that differs at the current snapshot, and every term that was minted
+ * since.
  */
 record CompleteChangeWindows(RunContext context) {
   static final String EVENT_NAME = "change window with keys";
@@ -29,7 +31,9 @@ record CompleteChangeWindows(RunContext context) {
             .getSnapshotPredictor()
             .findChanges(predicted, current)
             .thenAccept(window ->
-                context.history().runAt(current, () -> compareWindow(session, window, predicted, current)));
+                context
+                    .history()
+                    .runAt(current, () -> compareWindow(session, window, predicted, current)));
   }
 
   private void compareWindow(Session session, ChangeWindow window, long predicted, long current) {
@@ -56,7 +60,8 @@ record CompleteChangeWindows(RunContext context) {
               ? intern.terms()
               : TermBatch.fromNodes(List.of(NodeFactory.createLiteralString("staged")));
       for (int index = 0; index < terms.getCount(); index++) {
-        if (!window.mayChangePatterns(ABSENT_OBJECT_PATTERN, TermShards.select(terms, new int[] {index}))) {
+        if (!window.mayChangePatterns(
+            ABSENT_OBJECT_PATTERN, TermShards.select(terms, new int[] {index}))) {
           reportOmission(session, predicted, current, "a term of " + record);
           return;
         }
@@ -65,7 +70,11 @@ record CompleteChangeWindows(RunContext context) {
   }
 
   private void reportOmission(Session session, long predicted, long current, String omission) {
-    context.recorder().reportViolation(
-        this, "the window (%d, %d] of %s lacks %s".formatted(predicted, current, session, omission), null);
+    context
+        .recorder()
+        .reportViolation(
+            this,
+            "the window (%d, %d] of %s lacks %s".formatted(predicted, current, session, omission),
+            null);
   }
 }

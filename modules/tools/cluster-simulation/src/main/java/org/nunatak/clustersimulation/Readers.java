@@ -1,9 +1,9 @@
 package org.nunatak.clustersimulation;
 
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -50,15 +50,17 @@ final class Readers {
 
   CompletableFuture<Snapshot> openSnapshot(Session session) {
     long lowerBound = checkers.monotonicSnapshots().getHighestTimestamp();
-    OptionalLong prediction = session.getNode().getGateway().getSnapshotPredictor().predictSnapshot();
+    OptionalLong prediction =
+        session.getNode().getGateway().getSnapshotPredictor().predictSnapshot();
     return session
         .call("snapshot", gateway -> gateway.openSnapshot(TIMEOUT))
         .thenApply(snapshot -> {
           checkers.monotonicSnapshots().checkSnapshot(session, lowerBound, snapshot.getTimestamp());
- if (prediction.isPresent() && prediction.getAsLong() < snapshot.getTimestamp()) {
-   new CompleteChangeWindows(context).checkWindow(session, prediction.getAsLong(), snapshot.getTimestamp());
- }
- return snapshot;
+          if (prediction.isPresent() && prediction.getAsLong() < snapshot.getTimestamp()) {
+            new CompleteChangeWindows(context)
+                .checkWindow(session, prediction.getAsLong(), snapshot.getTimestamp());
+          }
+          return snapshot;
         });
   }
 

@@ -228,10 +228,11 @@ final class ReferenceModel {
     return keys;
   }
 
-  /** Describes the versions of {@code key}, for an error message. */
   /** Returns the quads that have a version in (afterPosition, lastPosition]. */
   List<Key> listChangedQuads(long afterPosition, long lastPosition) {
-    return changedQuadsByPosition.subMap(afterPosition, false, lastPosition, true).values().stream().flatMap(List::stream).toList();
+    return changedQuadsByPosition.subMap(afterPosition, false, lastPosition, true).values().stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns the records that mint terms in (afterPosition, lastPosition]. */
@@ -239,6 +240,7 @@ final class ReferenceModel {
     return mintingsByPosition.subMap(afterPosition, false, lastPosition, true).values();
   }
 
+  /** Describes the versions of {@code key}, for an error message. */
   String describeKey(IndexOrder order, Key key) {
     return key + " with versions " + getVersions(order).get(key);
   }
@@ -249,7 +251,7 @@ final class ReferenceModel {
 
   private void addVersion(Key quad, long timestamp, boolean isPresent) {
     changedQuadsByPosition.computeIfAbsent(timestamp, _ -> new ArrayList<>()).add(quad);
- Quads.getKeysByOrder(quad)
+    Quads.getKeysByOrder(quad)
         .forEach((order, key) ->
             getVersions(order)
                 .computeIfAbsent(key, _ -> new TreeMap<>())

@@ -31,7 +31,8 @@ final class ColumnCopyTest {
     ClusterSimulation.Summary summary = ClusterSimulation.run(scenario, _ -> {});
 
     assertThat(summary.counts().getOrDefault("read of a column", 0L)).isGreaterThan(20);
-    assertThat(summary.counts().getOrDefault("unchanged interval", 0L)).isGreaterThan(20);
+    assertThat(summary.counts().getOrDefault(CompleteChangeWindows.EVENT_NAME, 0L))
+        .isGreaterThan(20);
     assertThat(summary.counts().getOrDefault(ForwardedLookups.EVENT_NAME, 0L)).isGreaterThan(100);
   }
 }

@@ -1,6 +1,5 @@
 package org.nunatak.server.http;
 
-import org.nunatak.sparql.GrantPrediction;
 import com.google.common.collect.ImmutableSetMultimap;
 import java.time.Duration;
 import java.util.Collection;
@@ -18,6 +17,7 @@ import org.nunatak.runtime.Authorization;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.sparql.GrantPrediction;
 
 /** Resolves the grants of restricted users, from rules that are confirmed for each request. */
 public final class GrantAuthorizer {
@@ -95,7 +95,8 @@ public final class GrantAuthorizer {
             new GrantPrediction(
                 GraphAccess.createReadOnly(readableGraphs),
                 rules.handle((current, failure) ->
-                    failure == null && current.revision() == localRules.revision()), exchange::getAccess));
+                    failure == null && current.revision() == localRules.revision()),
+                exchange::getAccess));
         return;
       }
     }

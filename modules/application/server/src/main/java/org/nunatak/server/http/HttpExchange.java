@@ -18,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.sparql.GrantPrediction;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.load.parse.Decompression;
@@ -27,6 +26,7 @@ import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.RequestAccount;
+import org.nunatak.sparql.GrantPrediction;
 
 /** One request and its response, with blocking methods. One thread at a time may use it. */
 public final class HttpExchange {

@@ -18,12 +18,15 @@ public final class TrafficMetrics {
 
   private final MeterRegistry registry;
   private final DistributionSummary roundsPerQuery;
- private final Counter repeatedQueries;
+  private final Counter repeatedQueries;
   private final Map<String, CauseCounters> countersByCause = new ConcurrentHashMap<>();
 
   public TrafficMetrics(MeterRegistry registry) {
     this.registry = registry;
-    repeatedQueries = Counter.builder("nunatak.query.repeated").description("Queries that ran again because a commit had changed what they read").register(registry);
+    repeatedQueries =
+        Counter.builder("nunatak.query.repeated")
+            .description("Queries that ran again because a commit had changed what they read")
+            .register(registry);
     roundsPerQuery =
         DistributionSummary.builder("nunatak.query.rounds")
             .description("Rounds of reads from other nodes per query, its snapshot aside")
@@ -47,7 +50,9 @@ public final class TrafficMetrics {
 
   public void recordQuery(RoundTrace trace) {
     roundsPerQuery.record(trace.getRoundCount());
- if (trace.isRepeated()) { repeatedQueries.increment(); }
+    if (trace.isRepeated()) {
+      repeatedQueries.increment();
+    }
     trace
         .getRoundsByCause()
         .forEach((cause, rounds) -> {

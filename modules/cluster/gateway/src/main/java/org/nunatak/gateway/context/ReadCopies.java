@@ -48,8 +48,6 @@ public interface ReadCopies extends AutoCloseable {
    */
   boolean hasColumns();
 
-
-
   /** Records that a query looks up {@code key}, wherever that is stored. */
   void recordLookup(IndexOrder order, Key key);
 

@@ -30,7 +30,7 @@ public final class RoundTrace {
 
   private final Map<String, Rounds> roundsByCause = new TreeMap<>();
   private int hopCount;
- private boolean isRepeated;
+  private boolean isRepeated;
 
   /** Calls {@code request} on this thread and adds its rounds to this trace. */
   public <T> T traceRequest(Supplier<T> request) {

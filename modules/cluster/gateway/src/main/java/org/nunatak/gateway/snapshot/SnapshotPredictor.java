@@ -1,9 +1,10 @@
 package org.nunatak.gateway.snapshot;
 
-import org.nunatak.protocol.ChangeWindow;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.context.GatewayContext;
-import java.util.OptionalLong;
+import org.nunatak.protocol.ChangeWindow;
+
 /**
  * Chooses the snapshot at which a query starts before the voters have named the current one, and
  * bounds the differences between the two. See journal/validation-by-key.md. Thread-safe.

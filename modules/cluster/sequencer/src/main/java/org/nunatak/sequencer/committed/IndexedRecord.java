@@ -1,10 +1,10 @@
 package org.nunatak.sequencer.committed;
 
-import org.nunatak.protocol.ChangeSummary;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Supplier;
+import org.nunatak.protocol.ChangeSummary;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.TermShards;
@@ -50,10 +50,8 @@ public final class IndexedRecord {
   }
 
   public ChangeSummary getChanges() {
- return changes.get();
-}
-
-
+    return changes.get();
+  }
 
   private static CommitRanges findRanges(LogRecord.Commit commit, RangeMap rangeMap) {
     BitSet touchedIndexes = new BitSet(rangeMap.getRanges().size());

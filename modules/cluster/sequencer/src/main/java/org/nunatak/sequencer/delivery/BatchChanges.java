@@ -1,10 +1,11 @@
 package org.nunatak.sequencer.delivery;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.log.LogEntry;
 import org.nunatak.protocol.ChangeSummary;
 import org.nunatak.runtime.ClusterVersion;
-import java.util.List;
-import org.nunatak.log.LogEntry;
-import org.jspecify.annotations.Nullable;
+
 /**
  * Summarizes the changes of a batch of entries. It retains the last result, because most
  * subscribers receive the same batch. Thread-safe.

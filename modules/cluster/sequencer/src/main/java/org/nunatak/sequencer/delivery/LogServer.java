@@ -1,7 +1,5 @@
 package org.nunatak.sequencer.delivery;
 
-import org.nunatak.protocol.ChangeSummary;
-import org.nunatak.runtime.ClusterVersion;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,12 +10,14 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
+import org.nunatak.protocol.ChangeSummary;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.sequencer.committed.IndexedRecord;
 
@@ -49,7 +49,8 @@ public final class LogServer {
   private final BatchChanges batchChanges;
   private final Map<Long, Subscription> subscriptionsByNode = new HashMap<>();
 
-  public LogServer(EventLoop loop, Executor ioExecutor, ServedLog log, ClusterVersion clusterVersion) {
+  public LogServer(
+      EventLoop loop, Executor ioExecutor, ServedLog log, ClusterVersion clusterVersion) {
     this.ioExecutor = ioExecutor;
     largeEntryExecutor = MoreExecutors.newSequentialExecutor(ioExecutor);
     this.log = log;
@@ -162,7 +163,8 @@ public final class LogServer {
       return new LogFetch.Idle();
     }
     ChangeSummary changes = batchChanges.findChanges(logEntries.subList(0, entryCount));
-    return new LogFetch.Batch(entries, last.position(), last.hash(), changesRanges, changes.predicates(), changes.keys());
+    return new LogFetch.Batch(
+        entries, last.position(), last.hash(), changesRanges, changes.predicates(), changes.keys());
   }
 
   /**

@@ -1,7 +1,5 @@
 package org.nunatak.sequencer.relay;
 
-import org.nunatak.runtime.ClusterVersion;
-import org.nunatak.runtime.ProgramVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -15,7 +13,9 @@ import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.TransactionId;
+import org.nunatak.runtime.ClusterVersion;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.sequencer.delivery.ServedLog;
@@ -49,7 +49,8 @@ final class RelayBatchTest {
             NodeMemory.getStandalone().getSystemAccount().openChild("relay"),
             () -> ClusterState.EMPTY);
     EventLoop loop = new Simulation(1).addNode("relay").getEnvironment().createEventLoop("control");
-    LogServer server = new LogServer(loop, Runnable::run, log, new ClusterVersion(ProgramVersion.CURRENT));
+    LogServer server =
+        new LogServer(loop, Runnable::run, log, new ClusterVersion(ProgramVersion.CURRENT));
     for (long base : new long[] {10, 20}) {
       log.addEntries(
           LongStream.rangeClosed(1, 3)

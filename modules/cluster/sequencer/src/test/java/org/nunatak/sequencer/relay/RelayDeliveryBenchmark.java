@@ -1,7 +1,5 @@
 package org.nunatak.sequencer.relay;
 
-import org.nunatak.runtime.ClusterVersion;
-import org.nunatak.runtime.ProgramVersion;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +22,8 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.ClusterVersion;
+import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.simulatedruntime.Simulation;
@@ -63,7 +63,9 @@ final class RelayDeliveryBenchmark {
     server =
         new LogServer(
             new Simulation(1).addNode("relay").getEnvironment().createEventLoop("control"),
-            Runnable::run, log, new ClusterVersion(ProgramVersion.CURRENT));
+            Runnable::run,
+            log,
+            new ClusterVersion(ProgramVersion.CURRENT));
     for (int nodeId = 1; nodeId <= MEMBER_COUNT; nodeId++) {
       List<Span> spans = state.getRangeMap().getStoredSpans(nodeId).getSpans();
       requests.add(

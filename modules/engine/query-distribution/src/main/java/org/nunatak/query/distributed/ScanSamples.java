@@ -1,6 +1,5 @@
 package org.nunatak.query.distributed;
 
-import org.nunatak.query.access.RecordingSource;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.Keys;
+import org.nunatak.query.access.RecordingSource;
 import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.column.ColumnSource;
@@ -193,7 +193,9 @@ final class ScanSamples {
     return keysByOrder.getValue(
         new RangeCount(order, rangeCount & -Integer.highestOneBit(rangeCount / 4 + 1)),
         () ->
-            ColumnSource.unwrapSource(RestrictedSource.unwrapForSampling(RecordingSource.unwrapForSampling(source)))
+            ColumnSource.unwrapSource(
+                        RestrictedSource.unwrapForSampling(
+                            RecordingSource.unwrapForSampling(source)))
                     instanceof ClusterSource cluster
                 ? cluster.sampleRanges(order, count)
                 : source.sampleKeys(order, List.of(KeyInterval.ALL), count * rangeCount));

@@ -1,6 +1,5 @@
 package org.nunatak.query.access;
 
-import org.nunatak.storage.read.RunCounts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,10 +7,12 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.RunCounts;
 
 /**
- * Reports the key prefix of every read of another source. It implements each method itself, so a method that is added to the interfaces either fails to compile or
- * reads through the recorded ones.
+ * Reports the key prefix of every read of another source. It implements each method itself, so a
+ * method that is added to the interfaces either fails to compile or reads through the recorded
+ * ones.
  */
 public final class RecordingSource implements StatementSource {
   /** Receives key prefixes on any thread. */
@@ -100,7 +101,7 @@ public final class RecordingSource implements StatementSource {
       // An existence test seeks again in the same prefixes after each match.
       if (!isRecorded(prefixes, firstIndex)) {
         listener.recordPrefixes(order, prefixes);
-recordedPrefixes = prefixes;
+        recordedPrefixes = prefixes;
       }
       base.seekPrefixes(prefixes, firstIndex);
     }

@@ -43,8 +43,6 @@ public final class QueryRunner {
     return Futures.await(requestSnapshot(options));
   }
 
-
-
   public CompletableFuture<Snapshot> requestSnapshot(RequestOptions options) {
     Duration timeout = options.deadline().getRemaining();
     CompletableFuture<Snapshot> opening =

@@ -99,10 +99,6 @@ public final class QueryShape {
     return plan.getColumnUsage();
   }
 
-
-
-
-
   public boolean hasService() {
     return plan.hasService();
   }

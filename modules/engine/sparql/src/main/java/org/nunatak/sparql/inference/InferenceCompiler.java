@@ -1,13 +1,14 @@
 package org.nunatak.sparql.inference;
 
-import org.nunatak.query.ReadRecorder;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import java.util.List;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.algebra.CompilationDeadline;
 import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.algebra.SchemaSource.Relation;
@@ -82,8 +83,8 @@ public final class InferenceCompiler {
 
   /**
    * Has {@code writer} run {@code shape} with inference. A shape that is compiled for the cached
-   * schema runs while the replicas confirm that schema, and its first write waits for them.
-   * The schema is among the reads that {@code recorder} receives.
+   * schema runs while the replicas confirm that schema, and its first write waits for them. The
+   * schema is among the reads that {@code recorder} receives.
    */
   public void writeResult(
       QueryShape shape,
@@ -100,7 +101,7 @@ public final class InferenceCompiler {
             ? null
             : shapes.findValue(new Key(shape, candidate.getId()));
     if (predicted != null) {
- requireNonNull(candidate).recordReads(recorder);
+      requireNonNull(candidate).recordReads(recorder);
       Deadline deadline = options.deadline().createChild();
       lookup.cancelUnlessConfirmed(deadline);
       try {
@@ -117,7 +118,8 @@ public final class InferenceCompiler {
     }
     // The cache may be too small for the compiled shape, so the request accounts for it to its end.
     try (MemoryAccount memory = openAccount(options)) {
-      writer.writeResult(compileShape(shape, snapshot, options, lookup, recorder, memory), options, sink);
+      writer.writeResult(
+          compileShape(shape, snapshot, options, lookup, recorder, memory), options, sink);
     }
   }
 
@@ -151,11 +153,13 @@ public final class InferenceCompiler {
       QueryShape shape,
       Snapshot snapshot,
       RequestOptions options,
-      SchemaCache.Lookup lookup, @Nullable ReadRecorder recorder, MemoryAccount memory) {
+      SchemaCache.Lookup lookup,
+      @Nullable ReadRecorder recorder,
+      MemoryAccount memory) {
     Deadline deadline = options.deadline();
     SchemaReader reader = new SchemaReader(runner.createEvaluation(snapshot, options), memory);
     Schema schema = lookup.awaitSchema(reader);
- schema.recordReads(recorder);
+    schema.recordReads(recorder);
     return shapes.getValue(
             new Key(shape, schema.getId()),
             () -> {

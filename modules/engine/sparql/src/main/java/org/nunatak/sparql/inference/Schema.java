@@ -1,7 +1,5 @@
 package org.nunatak.sparql.inference;
 
-import org.jspecify.annotations.Nullable;
-import org.nunatak.query.ReadRecorder;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Iterables;
@@ -16,7 +14,9 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.OWL2;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.PatternSet;
+import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.algebra.DirectedProperty;
 import org.nunatak.query.algebra.SchemaSource.Relation;
 import org.nunatak.term.TermBatch;
