@@ -48,6 +48,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- bin/test compiles into a directory of its own. -->
+    <build.directory.name>target</build.directory.name>
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
   </properties>
 
@@ -319,6 +321,12 @@
       <artifactId>junit-jupiter</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- bin/test starts each test class with this launcher. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>net.jqwik</groupId>
       <artifactId>jqwik</artifactId>
@@ -334,6 +342,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.directory.name}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
@@ -361,7 +370,7 @@
   </build>
 
   <profiles>
-    <!-- Static checks. -DskipChecks omits them, for a faster build of unchanged sources. -->
+    <!-- Static checks. -DskipChecks omits them. bin/test reads the compiler's arguments from here. -->
     <profile>
       <id>checks</id>
       <activation>

@@ -1,6 +1,7 @@
 """Compares the table of known issues in README.md with the expected failures."""
 
 import re
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -28,3 +29,8 @@ def find_mismatches(test_names: Sequence[str]) -> list[str]:
     for name in sorted(expected_names - listed_names):
         messages.append(f'README.md: "Known issues" has no row for test_{name}.py')
     return messages
+
+
+if __name__ == "__main__":
+    mismatches = find_mismatches([path.stem for path in Path(__file__).parent.glob("test_*.py")])
+    sys.exit("\n".join(mismatches) or 0)

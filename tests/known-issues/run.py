@@ -20,15 +20,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Harness
-from issue_list import find_mismatches
 from preconditions import SetupError
 
 TEST_DIRECTORY = Path(__file__).resolve().parent
 FIXED_DIRECTORY = TEST_DIRECTORY / "fixed"
 CORES_PER_TEST = 4
-MIN_CORE_COUNT = 8
 CLEANUP_TIMEOUT_SECONDS = 90
 ASSERTION_FAILURE_STATUS = 3
+SKIP_STATUS = 77
 IS_REQUIRED = bool(os.environ.get("NUNATAK_TEST_REQUIRE_PROCESS_TESTS"))
 REQUIRED_PROGRAMS = ["unshare", "ip"]
 UNSHARE_COMMAND = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
@@ -40,7 +39,7 @@ def count_cores() -> int:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="tests such as test_second_cluster (all)")
+    parser.add_argument("names", nargs="*", help="such as test_second_cluster (the open issues)")
     parser.add_argument("--launcher", default=TEST_DIRECTORY.parents[1] / "dist/bin/nunatak")
     parser.add_argument("--control", action="store_true", help="omit each trigger; expect PASS")
     parser.add_argument("--jobs", type=int, default=count_cores() // CORES_PER_TEST or 1)
@@ -49,11 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def find_skip_reason(arguments: argparse.Namespace) -> str | None:
+def find_skip_reason() -> str | None:
     if sys.platform != "linux" or os.geteuid() != 0:
         return "they need root on Linux"
-    if not arguments.names and not IS_REQUIRED and count_cores() < MIN_CORE_COUNT:
-        return f"they need {MIN_CORE_COUNT} cores"
     for program in REQUIRED_PROGRAMS:
         if shutil.which(program) is None:
             return f"{program} is not installed"
@@ -120,15 +117,13 @@ def main() -> int:
     arguments = parse_arguments()
     if arguments.work_directory:
         return run_in_namespaces(arguments.names[0], arguments)
-    if not arguments.names and (mismatches := find_mismatches(list_tests(TEST_DIRECTORY))):
-        print(*mismatches, sep="\n")
-        return 1
-    if skip_reason := find_skip_reason(arguments):
+    if skip_reason := find_skip_reason():
         print(f"{'Cannot run' if IS_REQUIRED else 'Skipped'} the process tests: {skip_reason}.")
-        return 1 if IS_REQUIRED else 0
+        return 1 if IS_REQUIRED else SKIP_STATUS
     fixed_names = list_tests(FIXED_DIRECTORY)
-    names = arguments.names or fixed_names + list_tests(TEST_DIRECTORY)
-    print("Process tests (XFAIL: an open bug shows; ERROR: the setup failed):", flush=True)
+    names = arguments.names or list_tests(TEST_DIRECTORY)
+    if len(names) > 1:
+        print("Process tests (XFAIL: an open bug shows; ERROR: the setup failed):", flush=True)
     failed_names = []
     with ThreadPoolExecutor(arguments.jobs) as executor:
         lines = executor.map(lambda name: run_isolated_test(name, arguments), names)

@@ -1,0 +1,141 @@
+"""Lists the jobs that run tests. journal/test-time.md has the measurements behind them."""
+
+import functools
+import os
+import re
+import subprocess
+import sys
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from build import JAVA_HOME, read_classpath
+from job import PROJECT_DIRECTORY, Job
+
+JVM_OPTIONS = """
+    -ea -Xms256m -Xmx3g -XX:+UseParallelGC -XX:ActiveProcessorCount=4 -Djava.io.tmpdir={tmp}
+    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+    -Djunit.jupiter.execution.timeout.threaddump.enabled=true
+""".split()
+# The optimizing compiler takes half of the CPU time of a typical test class and gains it nothing.
+SHORT_RUN_OPTIONS = ["-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"]
+LONG_RUN_OPTIONS = """
+    -XX:InlineSmallCode=600 -XX:FreqInlineSize=120 -XX:MaxInlineLevel=4
+    -XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=6000
+    -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=400000
+""".split()
+# The classes that compute for long enough to gain from it.
+LONG_RUNNING_CLASSES = """
+    ClusterSimulationTest DifferentialTest FailoverLatencyTest InferenceDifferentialTest
+    RandomRecoveryTest RangeMoveTest ReplicaRepairTest UncertainOutcomeTest
+""".split()
+# Each test method of these classes is a job, so that no class determines the end of the run.
+SPLIT_CLASSES = """
+    AbandonedHistoryTest AdminCommandsTest ClusterSimulationTest CommandLineTest DifferentialTest
+    SmallHeapTest UpgradeTest
+""".split()
+TEST_METHOD_PATTERN = re.compile(r"\n  @(?:Parameterized)?Test\b.*?\n  void (\w+)\(", re.DOTALL)
+# The tests of this module start nodes as processes.
+PROCESS_MODULE = "cli"
+# These process tests assert latencies of a second or less, so they get idle cores.
+LATENCY_TESTS = ["test_long_list_timeout", "test_saturated_link_election", "test_stalled_reads"]
+
+
+@functools.cache
+def find_isolation_prefix() -> list[str]:
+    """Returns the words that give a command its own ports, or none if the system refuses."""
+    start_loopback = ["sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    if os.geteuid() == 0:
+        prefix = ["unshare", "--net", *start_loopback]
+    else:
+        prefix = ["unshare", "--net", "--map-current-user", "--keep-caps", *start_loopback]
+        prefix += ["setpriv", "--inh-caps=-all", "--ambient-caps=-all"]
+    probe = subprocess.run(["env", *prefix, "true"], capture_output=True)
+    return prefix if probe.returncode == 0 else []
+
+
+def list_test_sources() -> list[Path]:
+    return sorted(PROJECT_DIRECTORY.glob("modules/*/*/src/test/java/**/*Test.java"))
+
+
+def create_junit_job(
+    source_path: Path, name: str, filters: Sequence[str], properties: Sequence[str]
+) -> Job:
+    module_path, _, class_path = str(source_path.with_suffix("")).rpartition("/src/test/java/")
+    module_directory = Path(module_path)
+    command = [*find_isolation_prefix(), f"{JAVA_HOME}/bin/java", *JVM_OPTIONS]
+    command += LONG_RUN_OPTIONS if source_path.stem in LONG_RUNNING_CLASSES else SHORT_RUN_OPTIONS
+    command += ["-cp", read_classpath(module_directory)]
+    command += [*properties, "org.junit.platform.console.ConsoleLauncher", "execute", *filters]
+    command += ["--select-class", class_path.replace("/", "."), "--reports-dir={output}"]
+    command += ["--disable-banner", "--disable-ansi-colors", "--details=summary"]
+    starts_processes = module_directory.name == PROCESS_MODULE
+    return Job(
+        module_directory.name,
+        name,
+        command,
+        module_directory,
+        core_count=2 if starts_processes else 1,
+        memory_gibibytes=3 if starts_processes else 2,
+    )
+
+
+def create_method_job(source_path: Path, method_name: str, properties: Sequence[str]) -> Job:
+    filters = [f"--include-methodname=.*#{method_name}", "--fail-if-no-tests"]
+    return create_junit_job(source_path, f"{source_path.stem}#{method_name}", filters, properties)
+
+
+def list_junit_jobs(properties: Sequence[str]) -> Iterator[Job]:
+    for path in list_test_sources():
+        if path.stem not in SPLIT_CLASSES:
+            yield create_junit_job(path, path.stem, ["--fail-if-no-tests"], properties)
+            continue
+        names = sorted(set(TEST_METHOD_PATTERN.findall(path.read_text())))
+        yield from (create_method_job(path, name, properties) for name in names)
+        # This job runs any test method that the regular expression has missed.
+        filters = [f"--exclude-methodname=.*#{name}" for name in names]
+        yield create_junit_job(path, f"{path.stem}#others", filters, properties)
+
+
+def list_process_jobs() -> Iterator[Job]:
+    """These jobs run at a higher priority than the others, since they assert real timeouts."""
+    yield Job("process", "distribution", ["bin/build"], core_count=2, niceness=0)
+    fault_command = """
+        dist/bin/nunatak verify --data-dir {tmp}/cluster --nodes 3 --duration 1 --seed 1 --port 7850
+        --faults kill,pause,wipe,rollback,damage_paused --server-option=--memory=512m
+    """.split()
+    yield Job(
+        "process",
+        "faults",
+        [*find_isolation_prefix(), *fault_command],
+        core_count=8,
+        memory_gibibytes=6,
+        niceness=0,
+        prerequisite_name="distribution",
+    )
+    for path in sorted(PROJECT_DIRECTORY.glob("tests/known-issues/fixed/test_*.py")):
+        yield create_process_test_job(path.stem)
+
+
+def list_expected_failure_jobs() -> Iterator[Job]:
+    for path in sorted(PROJECT_DIRECTORY.glob("tests/known-issues/test_*.py")):
+        yield create_process_test_job(path.stem, group="known-issues")
+
+
+def create_process_test_job(name: str, group: str = "process") -> Job:
+    # The test ends itself after 300 s, and with it its disk stalls, which a kill would not.
+    return Job(
+        group,
+        name,
+        [sys.executable, "-B", "tests/known-issues/run.py", name],
+        core_count=6 if name in LATENCY_TESTS else 2,
+        memory_gibibytes=3,
+        niceness=0,
+        timeout_seconds=290,
+        cleanup_seconds=120,
+        prerequisite_name="distribution",
+    )
+
+
+def create_runner_test_job() -> Job:
+    command = [sys.executable, "-B", "-m", "unittest"]
+    return Job("runner", "test_runner", command, Path(__file__).parent)
