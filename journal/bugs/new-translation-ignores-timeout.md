@@ -32,3 +32,7 @@ A node that runs a stage also translates without a deadline, but only what its c
 
 **Test.** The three cases of `LongRequestTest.checksTheDeadlineWhileItTranslates` and `refusesAWideValuesRowBeforeItParsesTheRest` failed without the fix.
 One case at first passed without it, because the parser alone used up its timeout.
+
+**Long lists, again.** That test failed now and then on a busy machine. A profile showed that the translation of the list made about eight linear passes without a check,
+which took 0.9 to 2.2 s there: a request with `timeout=1` was translated to its end. Three of these passes now count a step per member.
+`checksTheDeadlineWhileItTranslatesALongList` failed without them.

@@ -179,6 +179,16 @@ class LongRequestTest {
         .hasMessageContaining("exceeded its timeout");
   }
 
+  /** Parsing the list takes about 200 checks of the deadline, and its translation 300. */
+  @Test
+  void checksTheDeadlineWhileItTranslatesALongList() {
+    String query = "ASK { ?s ?p ?o FILTER(?o IN (%s)) }".formatted(repeatPart("%d", 6400, ","));
+
+    assertThatThrownBy(() ->
+            cluster.getService().parseQuery(query, createTickingOptions(Duration.ofSeconds(350))))
+        .hasMessageContaining("exceeded its timeout");
+  }
+
   @Test
   void refusesAWideValuesRowBeforeItParsesTheRest() {
     String query =

@@ -163,6 +163,7 @@ final class ExpressionTranslator {
   }
 
   private static boolean readsText(Expr expression) {
+    CompilationDeadline.countStep();
     return isTextFunction(expression)
         || (expression instanceof ExprFunction function
             && function.getArgs().stream().anyMatch(ExpressionTranslator::readsText));
@@ -233,6 +234,7 @@ final class ExpressionTranslator {
 
   /** Returns {@code expression} with each EXISTS replaced by a variable that maps to its test. */
   private Expr extractTests(Expr expression, Map<Var, PatternTest> tests) {
+    CompilationDeadline.countStep();
     if (expression instanceof ExprFunctionOp test) {
       Var variable = Var.alloc("exists." + tests.size());
       tests.put(variable, translateTest(test));
@@ -321,6 +323,7 @@ final class ExpressionTranslator {
   }
 
   private @Nullable Restriction createRestriction(Expr operand, Comparison comparison, Expr right) {
+    CompilationDeadline.countStep();
     Symbols symbols = names.symbols();
     boolean isOnText = operand instanceof E_Str && comparison == Comparison.EQUAL;
     Expr left = isOnText ? operand.getFunction().getArg(1) : operand;
