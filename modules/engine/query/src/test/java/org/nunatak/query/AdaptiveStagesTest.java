@@ -31,8 +31,8 @@ class AdaptiveStagesTest {
   private static final int VALUE_COUNT = 2000;
   private static final int QUERY_COUNT = 30;
 
-  /** Lets the other tasks of the stage finish, so that their nodes are free for backups. */
-  private static final Duration FAILURE_DELAY = Duration.ofMillis(60);
+  /** Lets the other tasks of the stage finish, so that their nodes take over. */
+  private static final Duration TASK_DELAY = Duration.ofMillis(60);
 
   /** The estimates of their paths and filters are wrong, and further joins follow those. */
   private static final List<String> MISESTIMATED_PATTERNS =
@@ -47,20 +47,23 @@ class AdaptiveStagesTest {
   /** Three nodes each have all statements, and five read on the owners. */
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void slicesThatRunSeparatelyReturnTheRowsOfMergedSlices(int nodeCount) {
+  void piecesThatFailOrAreLateCountOnce(int nodeCount) {
     try (EngineCluster cluster = startCluster(nodeCount)) {
       for (int index = 0; index < QUERY_COUNT; index++) {
-        int failingNode = index % nodeCount;
-        AtomicBoolean hasFailed = new AtomicBoolean();
+        int slowNode = index % nodeCount;
+        boolean fails = index % 2 == 0;
+        AtomicBoolean isDelayed = new AtomicBoolean();
         cluster.setTaskListener((node, _) -> {
-          if (node == failingNode && !hasFailed.getAndSet(true)) {
-            Uninterruptibles.sleepUninterruptibly(FAILURE_DELAY);
-            throw createRefusal();
+          if (node == slowNode && !isDelayed.getAndSet(true)) {
+            Uninterruptibles.sleepUninterruptibly(TASK_DELAY);
+            if (fails) {
+              throw createRefusal();
+            }
           }
         });
         compareRows(cluster, generateQuery(), DistributionMode.ALWAYS);
       }
-      assertThat(getCoordinator(cluster).getAdaptationCount(StageAdaptation.DIVIDED_BACKUP))
+      assertThat(getCoordinator(cluster).getAdaptationCount(StageAdaptation.REPEATED_PIECE))
           .isPositive();
     }
   }
@@ -78,8 +81,12 @@ class AdaptiveStagesTest {
         });
         compareRows(cluster, generateQuery(), DistributionMode.ALWAYS);
       }
-      assertThat(getCoordinator(cluster).getAdaptationCount(StageAdaptation.SPLIT_PARTITION))
-          .isPositive();
+      assertThat(
+              List.of(
+                  StageAdaptation.SPLIT_PARTITION,
+                  StageAdaptation.MERGED_PARTITIONS,
+                  StageAdaptation.RELAYED_INPUT))
+          .allMatch(adaptation -> getCoordinator(cluster).getAdaptationCount(adaptation) > 0);
       assertThat(getCoordinator(cluster).getFailedAttemptCount()).isPositive();
     }
   }

@@ -127,7 +127,7 @@ final class EngineCluster implements AutoCloseable {
     return engines;
   }
 
-  /** Calls {@code listener} with the node index and the deadline at the start of each task. */
+  /** Calls {@code listener} with the node index and the deadline when a node starts a stage. */
   void setTaskListener(BiConsumer<Integer, Deadline> listener) {
     for (int index = 0; index < engines.size(); index++) {
       int nodeIndex = index;

@@ -158,7 +158,7 @@ class WideRowBuffersTest {
                           memory,
                           format,
                           new Exchange.Gather(),
-                          Routing.fromNodes(0),
+                          Routing.fromPartitions(0),
                           Long.MAX_VALUE)) {
                 Execution execution =
                     createExecution(request, format.slots().length, query, memory);
@@ -166,7 +166,7 @@ class WideRowBuffersTest {
                 for (int row = 0; row < 64; row++) {
                   writer.pushBatch(execution.createUnitBatch());
                 }
-                return output.getBuffers().getFirst().getRowCount();
+                return output.getBuffer().getRowCount();
               }
             });
     assertThat(bufferedRowCount).isPositive();

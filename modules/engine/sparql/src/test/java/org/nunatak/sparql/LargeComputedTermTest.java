@@ -57,9 +57,10 @@ class LargeComputedTermTest {
   void termLargerThanABlockIsComputedOnTheCoordinator() {
     long failedAttemptCount = countFailedAttempts();
     String length =
-        "SELECT (STRLEN(GROUP_CONCAT(%s; SEPARATOR='')) AS ?length) { %s }".formatted(TEXT, PAIRS);
+        "SELECT (STRLEN(GROUP_CONCAT(CONCAT(%s, %<s); SEPARATOR='')) AS ?length) { %s }"
+            .formatted(TEXT, PAIRS);
     assertThat(cluster.selectLines(length))
-        .containsExactly(String.valueOf(VALUE_COUNT * VALUE_COUNT * TEXT_LENGTH));
+        .containsExactly(String.valueOf(2 * VALUE_COUNT * VALUE_COUNT * TEXT_LENGTH));
     assertThat(countFailedAttempts()).isEqualTo(failedAttemptCount + 1);
   }
 

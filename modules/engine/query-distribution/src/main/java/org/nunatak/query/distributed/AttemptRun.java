@@ -117,7 +117,7 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
       return null;
     }
     if (page.length > 0) {
-      rows.appendBlocks(page, 0, page.length);
+      rows.appendBlocks(page, page.length);
       return null;
     }
     completionHandler.accept(stages.getStages());

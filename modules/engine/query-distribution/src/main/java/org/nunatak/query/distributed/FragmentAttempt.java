@@ -1,14 +1,13 @@
 package org.nunatak.query.distributed;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
@@ -29,7 +28,7 @@ import org.nunatak.runtime.StoreException;
  * row. Never blocks; confined to its executor.
  */
 final class FragmentAttempt {
-  /** A result of this size, 64 KiB, is always part of the reply to the last task. */
+  /** A result of this size per node, 64 KiB, is always part of the replies to the last tasks. */
   private static final int MIN_GATHERED_INLINE_WORD_COUNT = 8192;
 
   /** Passing on 2 KiB costs the coordinator a tenth of the call that would pull them. */
@@ -38,8 +37,11 @@ final class FragmentAttempt {
   /** A check visits every task, so one after each reply would take quadratic time. */
   private static final long NODE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  /** Consumed outputs up to this size stay, as the input of tasks that may have to be repeated. */
-  private static final long MAX_RETAINED_TASK_BYTES = 16 << 20;
+  /**
+   * Consumed outputs up to this size per node stay, as the input of tasks that may have to be
+   * repeated.
+   */
+  private static final long MAX_RETAINED_NODE_BYTES = 16 << 20;
 
   /** After further losses, a new attempt on the remaining nodes divides the work better. */
   private static final int MAX_LOST_NODE_COUNT = 2;
@@ -205,7 +207,7 @@ final class FragmentAttempt {
   }
 
   private static BitSet findHolders(StageRun run) {
-    return StageTasks.findHolders(run.isStarted() ? run.getTasks().getOutputs() : List.of());
+    return run.isStarted() ? run.getTasks().findHolders() : new BitSet();
   }
 
   /** Returns {@code run} and the stages below it whose rows are still needed. */
@@ -223,7 +225,7 @@ final class FragmentAttempt {
     streamNeededStages(stages.getLast())
         .forEach(run -> {
           requiredNodes.or(findHolders(run));
-          run.getTasks().streamAwaitedTasks().forEach(task -> requiredNodes.set(task.node()));
+          run.getTasks().listAwaitedTasks().forEach(task -> requiredNodes.set(task.node()));
         });
     participants.checkNodes(requiredNodes, this::replaceNode);
   }
@@ -242,7 +244,8 @@ final class FragmentAttempt {
   TaskInput getResult() {
     return stages
         .getLast()
-        .describeOutput(context.sessionId(), participants::getPeer, new TaskPart(0, 0, null));
+        .describeOutput(
+            context.sessionId(), participants::getPeer, RowSelection.SINGLE_DESTINATION, 0);
   }
 
   /** Records that rows could not be pulled from {@code source}. */
@@ -268,7 +271,8 @@ final class FragmentAttempt {
     return runs.stream()
         .map(StageRun::getTasks)
         .allMatch(tasks ->
-            tasks.streamAwaitedTasks().filter(task -> task.node() == node).toList().stream()
+            tasks.listAwaitedTasks().stream()
+                .filter(task -> task.node() == node)
                 .allMatch(tasks::recordFailure));
   }
 
@@ -286,12 +290,10 @@ final class FragmentAttempt {
 
   private void startTasks(StageRun run) {
     if (!run.isStarted()) {
-      run.createTasks(findAvoidedNodes(), nanoClock.getAsLong())
-          .forEach(task -> startTask(run, task));
-      return;
+      run.startStage(findAvoidedNodes(), nanoClock.getAsLong());
     }
     StageTasks tasks = run.getTasks();
-    List<Task> backups = tasks.createBackups(nanoClock.getAsLong());
+    List<Task> newTasks = tasks.createTasks(nanoClock.getAsLong());
     if (tasks.isBlocked()) {
       throw lastTaskFailure != null
           ? lastTaskFailure
@@ -299,14 +301,13 @@ final class FragmentAttempt {
               StoreException.Code.UNAVAILABLE,
               "no node is left to repeat a failed task of stage %d".formatted(run.stageIndex));
     }
-    backups.forEach(task -> startTask(run, task));
-    if (!backups.isEmpty()) {
-      // Later stages and queries omit a late node that does not answer.
-      Set<Integer> partitions = Set.copyOf(Lists.transform(backups, Task::partition));
-      tasks
-          .streamAwaitedTasks()
-          .filter(task -> tasks.isOriginal(task) && partitions.contains(task.partition()))
-          .forEach(task -> participants.probeNode(task.node()));
+    for (Task task : newTasks) {
+      startTask(run, task);
+      Task firstTask = tasks.getFirstTask(task);
+      if (!firstTask.equals(task) && tasks.isAwaited(firstTask)) {
+        // Later stages and queries omit a late node that does not answer.
+        participants.probeNode(firstTask.node());
+      }
     }
   }
 
@@ -317,9 +318,9 @@ final class FragmentAttempt {
     BitSet nodes = (BitSet) lostNodes.clone();
     allRuns.stream()
         .filter(StageRun::isStarted)
-        .flatMap(run -> run.getTasks().getReplacedTasks().stream())
-        .filter(task -> !participants.isResponsive(task.node()))
-        .forEach(task -> nodes.set(task.node()));
+        .flatMapToInt(run -> run.getTasks().streamReplacedNodes())
+        .filter(node -> !participants.isResponsive(node))
+        .forEach(nodes::set);
     return nodes;
   }
 
@@ -330,18 +331,20 @@ final class FragmentAttempt {
             run.fragment,
             run.stageIndex,
             new TaskId(run.id, task.index()),
-            task.keys().scans(),
+            run.getTasks().getPiece(task).partition().keys().scans(),
             run.createInputs(task, context.sessionId(), participants::getPeer),
             run.getInputRouting(task),
             run.getOutputRouting(task),
-            getInlineWordLimit(run.placement.output(), run.getTasks().getPartitionCount()),
-            allRuns.stream().filter(StageRun::isReleased).map(released -> released.id).toList(),
-            allRuns.size() == 1,
+            getInlineWordLimit(run.placement.output(), run.getTasks().getPieceCount()),
+            listStageIds(other -> other.isFinished() || other.isReleased()),
+            listStageIds(StageRun::isReleased),
+            allRuns.size() == 1 && run.getTasks().getPieceCount() <= run.getTasks().getNodeCount(),
             participants.getRemainingTime());
     participants
         .startTask(task.node(), request)
         .whenCompleteAsync(
             (result, cause) -> {
+              run.getTasks().recordReply(task);
               if (cause == null) {
                 participants.recordReply(task.node(), request.isOnlyStage() && result.isInline());
                 handleResult(run, task, result);
@@ -350,6 +353,10 @@ final class FragmentAttempt {
               }
             },
             executor);
+  }
+
+  private List<Integer> listStageIds(Predicate<StageRun> isListed) {
+    return allRuns.stream().filter(isListed).map(run -> run.id).toList();
   }
 
   private void handleResult(StageRun run, Task task, TaskResult result) {
@@ -364,13 +371,14 @@ final class FragmentAttempt {
     }
     inlineBytes += result.isInline() ? result.countBytes() : 0;
     boolean wasFinished = tasks.isFinished();
-    tasks.recordResult(task, result, nanoClock.getAsLong());
+    for (Task obsolete : tasks.recordResult(task, result, nanoClock.getAsLong())) {
+      participants.cancelTask(obsolete.node(), new TaskId(run.id, obsolete.index()));
+    }
     if (!wasFinished && tasks.isFinished() && !run.isReleased() && !run.isRelay()) {
       run.inputs.stream()
           .filter(input ->
-              input
-                  .streamResults()
-                  .anyMatch(output -> output.countBytes() > MAX_RETAINED_TASK_BYTES))
+              input.streamResults().mapToLong(TaskResult::countBytes).sum()
+                  > MAX_RETAINED_NODE_BYTES * input.getTasks().getNodeCount())
           .forEach(StageRun::releaseOutputs);
     }
   }
@@ -393,15 +401,17 @@ final class FragmentAttempt {
    * Small outputs pass through the coordinator, in the replies and the next requests. That saves a
    * round and a call for each pair of nodes.
    */
-  private int getInlineWordLimit(Exchange exchange, int taskCount) {
+  private int getInlineWordLimit(Exchange exchange, int pieceCount) {
+    int nodeCount = Math.min(pieceCount, participants.getNodeCount());
     int wordLimit =
         Math.clamp(
-                INLINE_WORDS_PER_NODE_PAIR * taskCount * taskCount,
+                INLINE_WORDS_PER_NODE_PAIR * nodeCount * nodeCount,
                 pageWordCount,
                 BlockBuffer.PAGE_WORD_COUNT)
-            / taskCount;
+            / pieceCount;
     return switch (exchange) {
-      case Exchange.Gather _ -> Math.max(MIN_GATHERED_INLINE_WORD_COUNT, wordLimit);
+      case Exchange.Gather _ ->
+          Math.max(MIN_GATHERED_INLINE_WORD_COUNT * nodeCount / pieceCount, wordLimit);
       case Exchange.Broadcast _ -> wordLimit / participants.getNodeCount();
       default -> wordLimit;
     };

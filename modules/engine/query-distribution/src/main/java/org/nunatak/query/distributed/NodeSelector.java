@@ -1,7 +1,5 @@
 package org.nunatak.query.distributed;
 
-import com.google.common.collect.TreeMultiset;
-import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,8 +21,6 @@ final class NodeSelector {
   private static final double MIN_ROW_COUNT_FOR_SLOW_NODE = 10_000_000;
 
   private static final double MAX_SLOW_WEIGHT = 0.55;
-  private static final int BUCKETS_PER_NODE = 10;
-  private static final double MIN_FULL_SHARE_BUCKET_COUNT = 0.75 * BUCKETS_PER_NODE;
 
   private final double[] weights;
   private final BitSet workers;
@@ -51,30 +47,9 @@ final class NodeSelector {
     return workers;
   }
 
-  /** Returns the buckets of up to {@code nodeCount} workers. */
-  int[] selectHashBuckets(int nodeCount) {
-    return createBuckets(
-        Arrays.stream(removeSlowNodes(listInTurn(workers))).limit(nodeCount).toArray());
-  }
-
-  /** Returns the node of each hash bucket, with buckets in proportion to the weights. */
-  int[] createBuckets(int[] nodes) {
-    return Arrays.stream(nodes)
-        .flatMap(node ->
-            IntStream.generate(() -> node)
-                .limit(Math.max(1, Math.round(weights[node] * BUCKETS_PER_NODE))))
-        .toArray();
-  }
-
-  /**
-   * Gives each node a full share or two thirds of one, so that noise in its weight moves no slice.
-   */
-  static int[] roundShares(int[] buckets) {
-    return TreeMultiset.create(Ints.asList(buckets)).entrySet().stream()
-        .flatMapToInt(node ->
-            IntStream.generate(node::getElement)
-                .limit(node.getCount() < MIN_FULL_SHARE_BUCKET_COUNT ? 2 : 3))
-        .toArray();
+  /** Returns up to {@code nodeCount} workers. */
+  BitSet selectWorkers(int nodeCount) {
+    return BitSets.collect(Arrays.stream(removeSlowNodes(listInTurn(workers))).limit(nodeCount));
   }
 
   /** Returns those of {@code replicas} that share {@code rowCount} processed rows of their keys. */
@@ -91,11 +66,14 @@ final class NodeSelector {
         Math.clamp((long) Math.ceil(rowCount / ROWS_PER_NODE), 1, fastReplicas.length));
   }
 
-  /** Returns a copy of {@code nodes} without those of weight 0. */
-  BitSet removeExcludedNodes(BitSet nodes) {
-    BitSet keptNodes = new BitSet();
-    nodes.stream().filter(node -> weights[node] > 0).forEach(keptNodes::set);
-    return keptNodes;
+  /**
+   * Returns those of {@code replicas} that may take over work. A reserved one helps a lone worker.
+   */
+  BitSet selectHelpers(BitSet replicas) {
+    BitSet helpers = BitSets.collect(replicas.stream().filter(workers::get));
+    return helpers.cardinality() > 1
+        ? helpers
+        : BitSets.collect(replicas.stream().filter(node -> weights[node] > 0));
   }
 
   private int[] listInTurn(BitSet nodes) {

@@ -1,7 +1,7 @@
 package org.nunatak.query.distributed;
 
 import com.google.common.math.Quantiles;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,25 +52,33 @@ final class NodeWeights {
                 * Math.exp((estimate.updateNanos - nanoClock.getAsLong()) / DECAY_NANOS));
   }
 
-  /** A task that its backups replaced counts as an average one that took twice the stage's time. */
+  /**
+   * A node whose only tasks were replaced counts as an average one that took twice the stage's
+   * time.
+   */
   void recordStage(StageTasks finished, List<Peer> nodes) {
-    List<Task> tasks = new ArrayList<>();
-    for (StageTasks.Output output : finished.getOutputs()) {
-      if (finished.isOriginal(output.task())) {
-        tasks.add(
-            new Task(
-                nodes.get(output.task().node()).nodeId(),
-                output.result().processedRowCount(),
-                output.result().elapsedNanos()));
-      }
-    }
+    Map<Long, Task> tasksByNode = new HashMap<>();
+    finished
+        .streamOutputs()
+        .forEach(output -> {
+          long nodeId = nodes.get(output.task().node()).nodeId();
+          tasksByNode.merge(
+              nodeId,
+              new Task(nodeId, output.result().processedRowCount(), output.endNanos()),
+              (first, second) ->
+                  new Task(
+                      nodeId,
+                      first.processedRowCount + second.processedRowCount,
+                      Math.max(first.elapsedNanos, second.elapsedNanos)));
+        });
     long meanRowCount =
-        (long) tasks.stream().mapToLong(Task::processedRowCount).average().orElse(0);
-    for (StageTasks.Task task : finished.getReplacedTasks()) {
-      tasks.add(
-          new Task(nodes.get(task.node()).nodeId(), meanRowCount, 2 * finished.getElapsedNanos()));
-    }
-    recordTasks(tasks);
+        (long) tasksByNode.values().stream().mapToLong(Task::processedRowCount).average().orElse(0);
+    finished
+        .streamReplacedNodes()
+        .mapToObj(node ->
+            new Task(nodes.get(node).nodeId(), meanRowCount, 2 * finished.getElapsedNanos()))
+        .forEach(task -> tasksByNode.putIfAbsent(task.nodeId, task));
+    recordTasks(List.copyOf(tasksByNode.values()));
   }
 
   /** Compares the rows per second of those tasks of a stage that had a full share of its rows. */

@@ -20,7 +20,7 @@ import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
 
-/** Pulls one node's rows from the nodes of the previous stage, a bounded amount ahead. */
+/** Pulls one task's rows from the nodes of the previous stage, a bounded amount ahead. */
 final class PageFetcher implements Supplier<long[]> {
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(20);
 
@@ -53,6 +53,7 @@ final class PageFetcher implements Supplier<long[]> {
   private long requestedWordCount;
   private @Nullable StoreException failure;
   private volatile @Nullable Peer lostSource;
+  private volatile boolean isCancelled;
 
   /**
    * Reserves its pages in {@code memory}, but not the inline blocks. {@code activityCheck} runs
@@ -97,12 +98,20 @@ final class PageFetcher implements Supplier<long[]> {
     return lostSource;
   }
 
+  /** Lets {@link #get} end the input early instead of waiting for a page. Thread-safe. */
+  void cancelWaits() {
+    isCancelled = true;
+  }
+
   /** Returns the next page of any source, or an empty one after the last. Not thread-safe. */
   @Override
   public long[] get() {
     long[] page = pollPage();
     for (; page == null; page = pollPage()) {
       activityCheck.run();
+      if (isCancelled) {
+        return Buffers.NO_LONGS;
+      }
     }
     return page;
   }
@@ -142,7 +151,8 @@ final class PageFetcher implements Supplier<long[]> {
               StageMessages.READ_PAGE,
               new PageRequest(
                   sessionId,
-                  cursor.source().taskId(),
+                  cursor.source().stageId(),
+                  cursor.source().taskIndexes(),
                   destination,
                   destinationLimit,
                   cursor.offset(),

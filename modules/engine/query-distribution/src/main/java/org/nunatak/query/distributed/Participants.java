@@ -14,6 +14,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.PeerMonitor;
+import org.nunatak.query.distributed.StageMessages.CancelRequest;
+import org.nunatak.query.distributed.StageMessages.TaskId;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.rpc.Peer;
@@ -116,6 +118,12 @@ final class Participants implements AutoCloseable {
     } else if (!persistentNodes.get(node) && !openTaskCounts.contains(node)) {
       contactNanosByNode.remove(node);
     }
+  }
+
+  /** Stops a task whose rows are not needed. */
+  void cancelTask(int node, TaskId taskId) {
+    transport.send(
+        nodes.get(node), StageMessages.CANCEL_TASK, new CancelRequest(sessionId, taskId));
   }
 
   void recordRefusal(int node) {

@@ -1,8 +1,13 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.stage.Transfer;
 
@@ -13,53 +18,79 @@ final class RelayGrid {
   private RelayGrid() {}
 
   /**
-   * Returns the part of each relay task, or none if {@code receivers} should call the senders. A
-   * task runs on one of the receivers that it supplies.
+   * Returns the pieces of the relay, or none if the receivers should call the senders. A piece runs
+   * on an owner of the partitions that it supplies.
+   *
+   * @param receivers the sorted indexes of those {@code partitions} that read the output
    */
-  static List<TaskPart> divideOutput(StageRun producer, int[] receivers) {
-    int width = chooseWidth(producer, receivers);
-    int partitionCount = producer.getTasks().getPartitionCount();
-    List<TaskPart> parts = new ArrayList<>();
+  static List<Piece> divideOutput(StageRun producer, List<Partition> partitions, int[] receivers) {
+    BitSet receivingNodes = new BitSet();
+    Arrays.stream(receivers).forEach(index -> receivingNodes.or(partitions.get(index).owners()));
+    int width =
+        chooseWidth(producer, receivers, Math.min(receivers.length, receivingNodes.cardinality()));
+    BitSet replicas = producer.getTasks().findHolders();
+    replicas.or(receivingNodes);
+    List<Piece> pieces = new ArrayList<>();
     for (int column = 0; column < width; column++) {
       int start = receivers.length * column / width;
       int end = receivers.length * (column + 1) / width;
-      if (producer.isBroadcast()) {
-        parts.add(new TaskPart(receivers[start], 0, null));
-        continue;
-      }
-      for (int row = 0; row < width; row++) {
-        BitSet senders = new BitSet();
-        for (int partition = row; partition < partitionCount; partition += width) {
-          senders.set(partition);
-        }
-        int node = receivers[start + (row + producer.id * width) % (end - start)];
-        parts.add(new TaskPart(node, receivers[start], receivers[end - 1] + 1, senders));
+      List<RowSelection> selections =
+          producer.isBroadcast()
+              ? List.of(RowSelection.SINGLE_DESTINATION)
+              : Lists.transform(
+                  groupSenders(producer.getTasks(), width),
+                  senders -> new RowSelection(receivers[start], receivers[end - 1] + 1, senders));
+      for (RowSelection rows : selections) {
+        int receiver = receivers[start + (pieces.size() + producer.id * width) % (end - start)];
+        pieces.add(
+            new Piece(
+                new Partition(ScanSlice.NO_SCANS, partitions.get(receiver).owners(), replicas),
+                rows,
+                1));
       }
     }
-    return parts;
+    return pieces;
   }
 
-  private static int chooseWidth(StageRun producer, int[] receivers) {
-    if (producer.placement.forcesRelay()) {
+  /** Returns {@code width} sets of pieces. Those of one node are in the same set. */
+  private static List<BitSet> groupSenders(StageTasks tasks, int width) {
+    List<BitSet> groups = Stream.generate(BitSet::new).limit(width).toList();
+    Map<Integer, BitSet> groupsByNode = new HashMap<>();
+    tasks
+        .streamOutputs()
+        .forEach(output ->
+            groupsByNode
+                .computeIfAbsent(output.task().node(), _ -> groups.get(groupsByNode.size() % width))
+                .set(output.task().pieceIndex()));
+    return groups;
+  }
+
+  private static int chooseWidth(StageRun producer, int[] receivers, int receiverCount) {
+    if (producer.placement.forcedAdaptations().contains(StageAdaptation.RELAYED_INPUT)) {
       return Math.min(FORCED_WIDTH, receivers.length);
     }
-    List<TaskResult> pulled =
-        producer.streamResults().filter(result -> !result.isInline()).toList();
-    int pairCount = 0;
-    for (TaskResult result : pulled) {
-      for (int receiver : receivers) {
-        pairCount += result.getRowCount(producer.isBroadcast() ? 0 : receiver) > 0 ? 1 : 0;
+    Map<Integer, BitSet> receiversByNode = new HashMap<>();
+    long byteCount = 0;
+    for (StageTasks.Output output : producer.getTasks().streamOutputs().toList()) {
+      TaskResult result = output.result();
+      if (!result.isInline()) {
+        byteCount += result.countBytes();
+        BitSet supplied = receiversByNode.computeIfAbsent(output.task().node(), _ -> new BitSet());
+        Arrays.stream(receivers)
+            .filter(receiver -> result.getRowCount(producer.isBroadcast() ? 0 : receiver) > 0)
+            .forEach(supplied::set);
       }
     }
+    int pairCount = receiversByNode.values().stream().mapToInt(BitSet::cardinality).sum();
     return pairCount == 0
         ? Transfer.DIRECT
         : new Transfer(
-                pulled.size(),
-                receivers.length,
-                pairCount,
-                (double) pulled.stream().mapToLong(TaskResult::countBytes).sum(),
+                receiversByNode.size(),
+                receiverCount,
+                (double) pairCount * receiverCount / receivers.length,
+                (double) byteCount,
                 producer.isBroadcast(),
-                producer.placement.slicesByNode().size())
+                Math.max(receiversByNode.size(), receiverCount))
             .chooseRelayWidth();
   }
 }

@@ -1,6 +1,7 @@
 package org.nunatak.query.distributed;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.storage.key.KeyInterval;
@@ -9,12 +10,13 @@ import org.nunatak.storage.key.KeyInterval;
 record ScanSlice(List<ScanKeys> scans) {
   static final ScanSlice NO_SCANS = new ScanSlice(List.of());
 
-  /** Returns the union of {@code slices}, which are of one stage and in key order. */
+  /** Returns the union of {@code slices}, which are of one stage. */
   static ScanSlice mergeSlices(List<ScanSlice> slices) {
     List<ScanKeys> merged = new ArrayList<>();
     for (ScanKeys first : slices.getFirst().scans) {
       List<KeyInterval> intervals = new ArrayList<>();
       slices.forEach(slice -> intervals.addAll(slice.scans.get(merged.size()).intervals()));
+      intervals.sort(Comparator.comparing(KeyInterval::start));
       merged.add(new ScanKeys(first.path(), intervals));
     }
     return new ScanSlice(merged);

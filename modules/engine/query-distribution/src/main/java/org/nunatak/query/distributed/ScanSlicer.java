@@ -2,12 +2,12 @@ package org.nunatak.query.distributed;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.nunatak.query.access.AccessPath;
@@ -62,71 +62,42 @@ final class ScanSlicer {
   }
 
   /**
-   * Returns at least one slice for each node. Together they cover every key exactly once. Within a
+   * Returns the slice of each partition. Together they cover every key exactly once. Within a
    * slice, all scans by value cover the same values, so a task may join them without other slices.
    *
-   * @param divider gives the nodes of a scan's keys or, for a scan by value, of the keys that start
-   *     with each value
+   * @param divider gives the partitions of a scan's keys or, for a scan by value, of the keys that
+   *     start with each value
    */
-  List<List<ScanSlice>> sliceScans(
+  List<ScanSlice> sliceScans(
       List<Stage.Scan> scans,
       Function<Stage.Scan, NavigableMap<Key, Integer>> divider,
-      int nodeCount) {
-    List<ListMultimap<Integer, ScanKeys>> partsByScan =
+      int partitionCount) {
+    List<IntFunction<ScanKeys>> cutScans =
         scans.stream().map(scan -> cutScan(scan, divider)).toList();
-    List<List<ScanSlice>> slicesByNode = new ArrayList<>();
-    for (int node = 0; node < nodeCount; node++) {
-      List<List<ScanKeys>> parts = new ArrayList<>();
-      for (ListMultimap<Integer, ScanKeys> partsByNode : partsByScan) {
-        parts.add(partsByNode.get(node));
-      }
-      int sliceCount =
-          Math.clamp(
-              parts.stream().mapToInt(List::size).max().orElse(0), 1, KeyDivider.SLICES_PER_NODE);
-      slicesByNode.add(
-          IntStream.range(0, sliceCount)
-              .mapToObj(index ->
-                  new ScanSlice(
-                      parts.stream().map(keys -> selectSlice(keys, index, sliceCount)).toList()))
-              .toList());
-    }
-    return slicesByNode;
+    return IntStream.range(0, partitionCount)
+        .mapToObj(
+            partition -> new ScanSlice(cutScans.stream().map(cut -> cut.apply(partition)).toList()))
+        .toList();
   }
 
-  private static ScanKeys selectSlice(List<ScanKeys> parts, int index, int sliceCount) {
-    return parts.isEmpty()
-        ? NO_KEYS
-        : new ScanKeys(
-            parts.getFirst().path(),
-            parts
-                .subList(index * parts.size() / sliceCount, (index + 1) * parts.size() / sliceCount)
-                .stream()
-                .flatMap(part -> part.intervals().stream())
-                .toList());
-  }
-
-  private ListMultimap<Integer, ScanKeys> cutScan(
+  private IntFunction<ScanKeys> cutScan(
       Stage.Scan scan, Function<Stage.Scan, NavigableMap<Key, Integer>> divider) {
-    ListMultimap<Integer, ScanKeys> partsByNode = ArrayListMultimap.create();
     ScanKeys keys = scan.isByValue() ? getKeysByValue(scan) : getKeys(scan);
     if (keys.intervals().isEmpty()) {
-      return partsByNode;
+      return _ -> keys;
     }
     UnaryOperator<Key> converter =
         scan.isByValue() ? bound -> keys.createKey(bound.first()) : bound -> bound;
-    NavigableMap<Key, Integer> nodesByStart = divider.apply(scan);
-    nodesByStart.forEach((start, node) -> {
-      KeyInterval part =
-          new KeyInterval(
-              converter.apply(start), converter.apply(KeyDivider.findEnd(nodesByStart, start)));
-      List<KeyInterval> intervals = keys.selectIntervals(part);
-      // Slices select parts by index, so the scans of a join by value need a part for each
-      // interval.
-      if (scan.isByValue() || !intervals.isEmpty()) {
-        partsByNode.put(node, new ScanKeys(keys.path(), intervals));
-      }
-    });
-    return partsByNode;
+    ListMultimap<Integer, KeyInterval> intervalsByPartition = ArrayListMultimap.create();
+    NavigableMap<Key, Integer> partitionsByStart = divider.apply(scan);
+    partitionsByStart.forEach((start, partition) ->
+        intervalsByPartition.putAll(
+            partition,
+            keys.selectIntervals(
+                new KeyInterval(
+                    converter.apply(start),
+                    converter.apply(KeyDivider.findEnd(partitionsByStart, start))))));
+    return partition -> new ScanKeys(keys.path(), List.copyOf(intervalsByPartition.get(partition)));
   }
 
   private ScanKeys getKeysByValue(Stage.Scan scan) {

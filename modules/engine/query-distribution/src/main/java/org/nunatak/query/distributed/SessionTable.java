@@ -1,5 +1,6 @@
 package org.nunatak.query.distributed;
 
+import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,10 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import org.nunatak.query.distributed.StageMessages.CancelRequest;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
+import org.nunatak.query.distributed.StageMessages.TaskId;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.table.Buffers;
@@ -34,6 +38,9 @@ final class SessionTable {
   interface Session {
     CompletableFuture<TaskResult> startTask(TaskRequest request);
 
+    /** Ends the task early or drops its rows. Its result must not be used afterwards. */
+    void cancelTask(TaskId taskId);
+
     /** Returns no blocks if the session does not have the rows. */
     long[] readPage(PageRequest request, int pageWordCount);
 
@@ -43,12 +50,20 @@ final class SessionTable {
 
   private static final class Lease {
     final Session session;
+
+    /**
+     * A repeated request gets the first result, since a second run could order its rows
+     * differently.
+     */
+    final Map<TaskId, Supplier<CompletableFuture<TaskResult>>> resultsByTask =
+        new ConcurrentHashMap<>();
+
     volatile long renewalNanos;
 
     /** Whether a task has left rows in the session or may be followed by later stages. */
     volatile boolean isPersistent;
 
-    /** An abandoned backup task can still be running when the node gets its next task. */
+    /** A node may run several tasks of a session at once. */
     int runningTaskCount;
 
     Lease(Session session, long renewalNanos) {
@@ -80,6 +95,7 @@ final class SessionTable {
     this.nanoClock = nanoClock;
     this.sessionFactory = sessionFactory;
     transport.register(StageMessages.RUN_TASK, Runnable::run, this::startTask);
+    transport.register(StageMessages.CANCEL_TASK, Runnable::run, this::cancelTask);
     transport.register(StageMessages.READ_PAGE, Runnable::run, this::readPage);
     transport.register(StageMessages.RENEW_SESSION, Runnable::run, this::renewSession);
     transport.register(StageMessages.CLOSE_SESSION, Runnable::run, this::closeSession);
@@ -122,8 +138,10 @@ final class SessionTable {
             });
     lease.renewalNanos = now;
     return lease
-        .session
-        .startTask(request)
+        .resultsByTask
+        .computeIfAbsent(
+            request.taskId(), _ -> Suppliers.memoize(() -> lease.session.startTask(request)))
+        .get()
         .whenComplete((result, failure) -> {
           if (failure == null && !(request.isOnlyStage() && result.isInline())) {
             lease.isPersistent = true;
@@ -148,6 +166,14 @@ final class SessionTable {
     if (isRemoved.get()) {
       lease.session.closeSession();
     }
+  }
+
+  private CompletableFuture<Empty> cancelTask(CancelRequest request) {
+    Lease lease = leasesBySession.get(request.sessionId());
+    if (lease != null) {
+      lease.session.cancelTask(request.taskId());
+    }
+    return CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
   private CompletableFuture<long[]> readPage(PageRequest request) {

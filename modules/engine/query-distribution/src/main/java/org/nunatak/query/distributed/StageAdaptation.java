@@ -2,10 +2,14 @@ package org.nunatak.query.distributed;
 
 /** A way in which a stage ran differently from its first plan. None may change its rows. */
 public enum StageAdaptation {
-  /** Several backup tasks, each with some of the slices, supplied the rows of one partition. */
-  DIVIDED_BACKUP,
-  /** Several tasks shared the exchanged rows for one node. */
+  /** A second task for a piece supplied its rows, because the first was late or had failed. */
+  REPEATED_PIECE,
+  /** Several pieces shared the exchanged rows of one partition. */
   SPLIT_PARTITION,
+  /** One piece had the exchanged rows of several partitions. */
+  MERGED_PARTITIONS,
+  /** Its input passed through relay tasks. */
+  RELAYED_INPUT,
   /** Its measured rows led to other stages for the rest of the fragment. */
   REPLANNING
 }

@@ -307,8 +307,9 @@ public final class StageCoordinator {
       }
       Fragment fragment = result.fragment();
       BlockBuffer rows = result.rows();
-      StageInput input = new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromNodes(0));
-      fragment.stages().getLast().output().setInput(execution, input);
+      StageInput input =
+          new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromPartitions(0));
+      fragment.stages().getLast().output().setInput(execution, () -> input);
       finishedFragmentCount.increment();
       if (plan.shape().isFullyReplicated()) {
         slicedFragmentCount.increment();

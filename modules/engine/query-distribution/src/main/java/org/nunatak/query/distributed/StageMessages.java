@@ -19,9 +19,11 @@ import org.nunatak.term.TermBatch;
 /** The messages between the coordinator of a query and the nodes that run its stages. */
 final class StageMessages {
   static final RpcMethod<TaskRequest, TaskResult> RUN_TASK =
-      RpcMethod.of("query.runTask", TaskRequest.class, TaskResult.class);
+      RpcMethod.of("query.runPiece", TaskRequest.class, TaskResult.class);
   static final RpcMethod<PageRequest, long[]> READ_PAGE =
-      RpcMethod.ofBulk("query.readPage", PageRequest.class, long[].class);
+      RpcMethod.ofBulk("query.readOutput", PageRequest.class, long[].class);
+  static final RpcMethod<CancelRequest, Empty> CANCEL_TASK =
+      RpcMethod.of("query.cancelTask", CancelRequest.class, Empty.class);
   static final RpcMethod<Long, Empty> RENEW_SESSION =
       RpcMethod.of("query.renewSession", Long.class, Empty.class);
   static final RpcMethod<Long, Empty> CLOSE_SESSION =
@@ -85,12 +87,15 @@ final class StageMessages {
   /** Identifies a task within its session. */
   record TaskId(int stageId, int taskIndex) {}
 
-  /** The rows that {@code peer} holds for one node. */
-  record Source(Peer peer, TaskId taskId, long wordCount) {}
+  /** Names a task whose piece another one has finished. */
+  record CancelRequest(long sessionId, TaskId taskId) {}
+
+  /** The rows that {@code peer} holds for one piece, in the outputs of its tasks of one stage. */
+  record Source(Peer peer, int stageId, List<Integer> taskIndexes, long wordCount) {}
 
   /**
-   * The rows of one exchange for the nodes from {@code destination} to {@code destinationLimit},
-   * exclusive.
+   * The rows of one exchange for the partitions from {@code destination} to {@code
+   * destinationLimit}, exclusive.
    *
    * @param inlineBlocks the rows that their sources have sent to the coordinator
    * @param sources the nodes from which the other rows are pulled
@@ -111,12 +116,13 @@ final class StageMessages {
   }
 
   /**
-   * One node's part of a stage.
+   * One piece of a stage.
    *
    * @param scanKeys the keys of each scan of the stage
    * @param inputs the rows of each input of the stage
    * @param inputRouting the routing of its source
    * @param inlineWordLimit the size up to which the output is part of the reply
+   * @param finishedStages the IDs of the stages that are not expected to have further tasks
    * @param releasedStages the IDs of the stages whose rows no node needs any more
    * @param isOnlyStage whether the session ends with a reply that holds the whole output
    */
@@ -130,6 +136,7 @@ final class StageMessages {
       Routing inputRouting,
       Routing outputRouting,
       int inlineWordLimit,
+      List<Integer> finishedStages,
       List<Integer> releasedStages,
       boolean isOnlyStage,
       Duration timeout) {
@@ -152,7 +159,6 @@ final class StageMessages {
       long[] wordCounts,
       List<long[]> inlineBlocks,
       long[] stepTotals,
-      long elapsedNanos,
       long cpuNanos,
       long processedRowCount,
       List<Lineage.Point> sourcePoints,
@@ -165,7 +171,6 @@ final class StageMessages {
           Buffers.NO_LONGS,
           List.of(),
           Buffers.NO_LONGS,
-          0,
           0,
           0,
           List.of(),
@@ -188,11 +193,12 @@ final class StageMessages {
 
   /**
    * Asks for the blocks from the word {@code offset} on, until they reach {@code pageWordCount}.
-   * The blocks of several destinations follow each other.
+   * The blocks are ordered by task and then by destination.
    */
   record PageRequest(
       long sessionId,
-      TaskId taskId,
+      int stageId,
+      List<Integer> taskIndexes,
       int destination,
       int destinationLimit,
       long offset,

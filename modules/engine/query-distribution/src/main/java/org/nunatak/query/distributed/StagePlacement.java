@@ -2,6 +2,7 @@ package org.nunatak.query.distributed;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.stage.StageKey;
@@ -10,46 +11,50 @@ import org.nunatak.query.stage.StageKey;
  * All that the protocol needs to know about a stage. Nodes are indexes into the participants.
  *
  * @param inputStages the stage that produces each input
- * @param hasSource whether only the nodes with rows of the first input have work
- * @param onlyNode the node of an undivided stage, or {@link #DIVIDED}
- * @param slicesByNode at least one slice for each node
- * @param replicasByNode the nodes that can run each node's task without more remote reads
+ * @param partitions indexed by the destinations of its divided inputs
  * @param isRepeatable whether a task that runs again returns the same rows
- * @param minSplitRowCount the fewest rows of the source that may move to a task of their own
- * @param forcesRelay whether the output passes through relay tasks however small the cluster is
+ * @param pieceRowCount the rows of the source that justify a piece of their own
+ * @param minSplitRowCount the fewest rows of the source in a part of a partition
+ * @param forcedAdaptations those that happen however small the stage is
  */
 record StagePlacement(
     StageKey key,
     List<Integer> inputStages,
-    boolean hasSource,
-    int onlyNode,
-    List<List<ScanSlice>> slicesByNode,
-    List<BitSet> replicasByNode,
+    Division division,
+    List<Partition> partitions,
     Exchange output,
     Routing outputRouting,
     boolean isRepeatable,
+    double pieceRowCount,
     long minSplitRowCount,
-    boolean forcesRelay) {
+    Set<StageAdaptation> forcedAdaptations) {
+  /** Which partitions of a stage have work. */
+  enum Division {
+    /** The only one, even if its input is empty. */
+    NONE,
+    /** Those with keys to scan. */
+    BY_KEYS,
+    /** Those with rows of the first input. */
+    BY_SOURCE,
+    /** Those with rows of any branch of a union. */
+    BY_BRANCHES
+  }
 
-  static final int DIVIDED = -1;
+  /** Lets other nodes take over a part of the rows that a node keeps for the next stage. */
+  static final int LOCAL_PARTITIONS_PER_NODE = 4;
 
   /** Returns a stage whose one task runs on {@code node} and has no input. */
   static StagePlacement placeOnNode(int node) {
     return new StagePlacement(
         new StageKey(List.of()),
         List.of(),
-        false,
-        node,
-        List.of(List.of(ScanSlice.NO_SCANS)),
-        List.of(new BitSet()),
+        Division.NONE,
+        List.of(Partition.placeOnNode(node, new BitSet())),
         new Exchange.Gather(),
-        Routing.fromNodes(0),
+        Routing.fromPartitions(0),
         false,
+        Double.MAX_VALUE,
         Long.MAX_VALUE,
-        false);
-  }
-
-  boolean hasScanKeys(int node) {
-    return slicesByNode.get(node).stream().anyMatch(ScanSlice::hasKeys);
+        Set.of());
   }
 }

@@ -1,22 +1,33 @@
 package org.nunatak.query.distributed;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.Keys;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.algebra.Pattern;
+import org.nunatak.query.distributed.StagePlacement.Division;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.exchange.Routing;
@@ -28,6 +39,7 @@ import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.stage.ClusterShape;
 import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.stage.Stage;
+import org.nunatak.query.stage.StageEstimate;
 import org.nunatak.query.stage.StageKey;
 import org.nunatak.query.table.Batch;
 import org.nunatak.storage.key.IndexOrder;
@@ -35,8 +47,9 @@ import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 
 /**
- * Decides which nodes of one attempt get which rows. A stage runs on the holders of the keys that
- * it reads: their replicas, or all nodes with complete copies. See journal/stage-placement.md.
+ * Divides each stage of one attempt into partitions, and decides which nodes may run them. A stage
+ * runs on the holders of the keys that it reads: their replicas, or all nodes with complete copies.
+ * See journal/stage-placement.md.
  */
 final class StagePlacer {
   /** Runs of this many adjacent IDs go to one replica, so that its lookups stay dense. */
@@ -47,26 +60,26 @@ final class StagePlacer {
   /** A smaller scan is divided only where its holders change. */
   private static final int MIN_SAMPLED_ROW_COUNT = 1000;
 
-  private static final Routing SINGLE_DESTINATION = Routing.fromNodes(0);
+  private static final Routing SINGLE_DESTINATION = Routing.fromPartitions(0);
 
-  /** The nodes of a stage, which its scans and all its divided inputs share. */
-  private final class Layout {
-    final List<BitSet> replicasByNode =
-        new ArrayList<>(Collections.nCopies(selector.getNodeCount(), selector.getWorkers()));
-    final BitSet constrainedNodes = new BitSet();
+  /** A stage with more partitions would send blocks of too few rows to each. */
+  private static final int MAX_PIECE_COUNT = 1024;
+
+  /**
+   * The partitions of a stage, without their keys. Its scans and all its divided inputs share them.
+   */
+  private static final class Layout {
+    final List<Partition> partitions = new ArrayList<>();
     Routing routing = SINGLE_DESTINATION;
-    NavigableMap<Key, Integer> nodesByValue = Collections.emptyNavigableMap();
+    NavigableMap<Key, Integer> partitionsByValue = Collections.emptyNavigableMap();
+    Map<Stage.Scan, NavigableMap<Key, Integer>> partitionsByScan = Map.of();
 
-    /** Records that {@code nodes} read keys which only {@code keyHolders} have. */
-    void addReaders(int[] nodes, BitSet keyHolders) {
-      for (int node : nodes) {
-        BitSet replicas = selector.removeExcludedNodes(keyHolders);
-        if (constrainedNodes.get(node)) {
-          replicas.and(replicasByNode.get(node));
-        }
-        constrainedNodes.set(node);
-        replicasByNode.set(node, replicas);
-      }
+    /** Returns the indexes of {@code count} new partitions. */
+    int[] addPartitions(int count, BitSet owners, BitSet replicas) {
+      int start = partitions.size();
+      partitions.addAll(
+          Collections.nCopies(count, new Partition(ScanSlice.NO_SCANS, owners, replicas)));
+      return IntStream.range(start, start + count).toArray();
     }
   }
 
@@ -104,28 +117,58 @@ final class StagePlacer {
     List<StagePlacement> placements = new ArrayList<>();
     for (Stage stage : fragment.stages()) {
       Layout layout = layouts.get(placements.size());
+      List<Partition> partitions = addKeys(stage, layout);
       placements.add(
           new StagePlacement(
               stage.key(),
               stage.listInputs().stream().map(fragment::findProducer).toList(),
-              stage.source() != null && stage.partitioning() != null,
-              stage.isUndivided() ? chooseOnlyNode(stage) : StagePlacement.DIVIDED,
-              slicer.sliceScans(
-                  stage.scans(),
-                  scan -> scan.isByValue() ? layout.nodesByValue : divideScan(stage, scan, layout),
-                  selector.getNodeCount()),
-              layout.replicasByNode,
+              findDivision(stage),
+              partitions,
               stage.output().getExchange(),
               isDivided(stage.output())
                   ? layouts.get(fragment.findConsumer(stage.output())).routing
                   : SINGLE_DESTINATION,
               stage.isRepeatable(),
+              stage.estimateSourceRowCount() / stage.estimate().pieceCount(),
               !stage.isSplittable()
                   ? Long.MAX_VALUE
                   : shape.isForced() ? 1 : NodeSelector.ROWS_PER_NODE,
-              shape.isForced() && (long) stage.output().getEstimatedRowCount() % 3 == 1));
+              listForcedAdaptations(stage)));
     }
     return placements;
+  }
+
+  private List<Partition> addKeys(Stage stage, Layout layout) {
+    List<ScanSlice> slices =
+        slicer.sliceScans(
+            stage.scans(),
+            scan ->
+                scan.isByValue()
+                    ? layout.partitionsByValue
+                    : requireNonNull(layout.partitionsByScan.get(scan)),
+            layout.partitions.size());
+    return Streams.zip(layout.partitions.stream(), slices.stream(), Partition::replaceKeys)
+        .toList();
+  }
+
+  private static Division findDivision(Stage stage) {
+    if (stage.isUndivided()) {
+      return Division.NONE;
+    }
+    if (stage.source() == null || stage.partitioning() == null) {
+      return Division.BY_KEYS;
+    }
+    return stage.partitioning() instanceof Exchange.Local
+        ? Division.BY_BRANCHES
+        : Division.BY_SOURCE;
+  }
+
+  private Set<StageAdaptation> listForcedAdaptations(Stage stage) {
+    return switch (shape.isForced() ? (int) (stage.output().getEstimatedRowCount() % 3) : 0) {
+      case 1 -> Set.of(StageAdaptation.RELAYED_INPUT);
+      case 2 -> Set.of(StageAdaptation.REPEATED_PIECE);
+      default -> Set.of();
+    };
   }
 
   private static boolean isDivided(ExchangeStep exchange) {
@@ -150,14 +193,21 @@ final class StagePlacer {
   private Layout createLayout(Stage stage) {
     Layout layout = new Layout();
     Exchange partitioning = stage.partitioning();
+    if (stage.isUndivided()) {
+      layout.partitions.add(Partition.placeOnNode(chooseOnlyNode(stage), selector.getWorkers()));
+      return layout;
+    }
     if (partitioning == null) {
+      divideScans(stage, layout);
       return layout;
     }
     layout.routing =
         switch (partitioning) {
-          case Exchange.Gather _, Exchange.Broadcast _, Exchange.Local _ -> SINGLE_DESTINATION;
-          case Exchange.ByHash _ ->
-              Routing.fromNodes(selector.selectHashBuckets(stage.estimate().hashNodeCount()));
+          case Exchange.Gather _, Exchange.Broadcast _ ->
+              throw new IllegalStateException(
+                  "a divided stage has the partitioning " + partitioning);
+          case Exchange.Local _ -> keepOnNodes(layout);
+          case Exchange.ByHash _ -> Routing.fromPartitions(addWorkerPartitions(stage, layout));
           case Exchange.ByTerm _ ->
               routeToHolders(
                   stage,
@@ -195,25 +245,41 @@ final class StagePlacer {
             0)[0];
   }
 
+  /** The tasks of the sending stages each have a routing of their own. */
+  private Routing keepOnNodes(Layout layout) {
+    for (int node = 0; node < selector.getNodeCount(); node++) {
+      layout.addPartitions(
+          StagePlacement.LOCAL_PARTITIONS_PER_NODE,
+          BitSets.collect(IntStream.of(node)),
+          selector.getWorkers());
+    }
+    return SINGLE_DESTINATION;
+  }
+
   private Routing routeToHolders(
       Stage stage, Layout layout, NavigableMap<Key, BitSet> holdersByValue, int chunkBits) {
-    double rowCount = stage.estimate().rowCount() / Set.copyOf(holdersByValue.values()).size();
+    double share = 1.0 / Set.copyOf(holdersByValue.values()).size();
+    Function<BitSet, int[]> partitions =
+        addPartitions(stage, layout, Maps.toMap(holdersByValue.values(), _ -> share));
     return new Routing(
         listValues(holdersByValue),
-        holdersByValue.values().stream()
-            .map(nodes -> selectBuckets(stage, layout, nodes, rowCount))
-            .toArray(int[][]::new),
+        holdersByValue.values().stream().map(partitions).toArray(int[][]::new),
         chunkBits);
   }
 
-  /** Cuts the IDs into intervals of one node each, so that scans can be cut alike. */
+  /** Cuts the IDs into intervals of one partition each, so that scans can be cut alike. */
   private Routing routeByValue(Stage stage, Layout layout, List<Long> sortedValues, int chunkBits) {
-    List<Key> values = Lists.transform(sortedValues, StagePlacer::createValueKey);
-    layout.nodesByValue =
-        divideKeys(stage, layout, listOwners(Exchange.ByOwner.ofSubject(0)), values);
+    KeyDivider divider =
+        new KeyDivider(
+            listOwners(Exchange.ByOwner.ofSubject(0)),
+            Lists.transform(sortedValues, StagePlacer::createValueKey));
+    layout.partitionsByValue =
+        divider.divideKeys(addPartitions(stage, layout, divider.computeShares()));
     return new Routing(
-        listValues(layout.nodesByValue),
-        layout.nodesByValue.values().stream().map(node -> new int[] {node}).toArray(int[][]::new),
+        listValues(layout.partitionsByValue),
+        layout.partitionsByValue.values().stream()
+            .map(partition -> new int[] {partition})
+            .toArray(int[][]::new),
         chunkBits);
   }
 
@@ -242,8 +308,27 @@ final class StagePlacer {
         .orElse(List.of());
   }
 
-  private NavigableMap<Key, Integer> divideScan(Stage stage, Stage.Scan scan, Layout layout) {
-    ScanKeys keys = slicer.getKeys(scan);
+  /** The scans of a union share their partitions, so that many branches need no more tasks. */
+  private void divideScans(Stage stage, Layout layout) {
+    Map<Stage.Scan, KeyDivider> dividers =
+        Maps.toMap(
+            Iterables.filter(stage.scans(), scan -> !slicer.getKeys(scan).intervals().isEmpty()),
+            scan -> createDivider(stage, slicer.getKeys(scan)));
+    ToDoubleFunction<Stage.Scan> countRows = scan -> 1 + scan.step().getEstimatedRowCount();
+    double rowCount = dividers.keySet().stream().mapToDouble(countRows).sum();
+    Map<BitSet, Double> shares = new LinkedHashMap<>();
+    dividers.forEach((scan, divider) ->
+        divider
+            .computeShares()
+            .forEach((nodes, share) ->
+                shares.merge(
+                    nodes, share * countRows.applyAsDouble(scan) / rowCount, Double::sum)));
+    Function<BitSet, int[]> partitions = addPartitions(stage, layout, shares);
+    layout.partitionsByScan =
+        Map.copyOf(Maps.transformValues(dividers, divider -> divider.divideKeys(partitions)));
+  }
+
+  private KeyDivider createDivider(Stage stage, ScanKeys keys) {
     Span span =
         Span.of(
             Keyspace.of(keys.path().order()),
@@ -253,37 +338,50 @@ final class StagePlacer {
         stage.estimate().rowCount() < MIN_SAMPLED_ROW_COUNT
             ? List.of()
             : samples.getKeys(bindings.source(), holders, keys);
-    return divideKeys(
-        stage,
-        layout,
+    return new KeyDivider(
         holders.listHolders(span, range -> createTripleKey(range.getStart())),
         Lists.transform(sampledKeys, StagePlacer::createTripleKey));
   }
 
-  private NavigableMap<Key, Integer> divideKeys(
-      Stage stage,
-      Layout layout,
-      NavigableMap<Key, BitSet> holdersByStart,
-      List<Key> sortedSamples) {
-    double rowsPerSample = stage.estimate().rowCount() / Math.max(1, sortedSamples.size());
-    return KeyDivider.divideKeys(
-        holdersByStart,
-        sortedSamples,
-        (nodes, keys) ->
-            new KeyDivider.Sharing(
-                keys, selectBuckets(stage, layout, nodes, rowsPerSample * keys.size())));
+  /**
+   * Adds partitions for each set of holders by its share of the work, and returns their indexes.
+   */
+  private Function<BitSet, int[]> addPartitions(
+      Stage stage, Layout layout, Map<BitSet, Double> sharesByHolders) {
+    Map<BitSet, int[]> partitionsByHolders = new HashMap<>();
+    sharesByHolders.forEach((keyHolders, share) ->
+        partitionsByHolders.put(
+            keyHolders,
+            shape.isFullyReplicated()
+                ? addWorkerPartitions(stage, layout)
+                : addOwnerPartitions(stage, layout, keyHolders, share)));
+    return keyHolders -> requireNonNull(partitionsByHolders.get(keyHolders));
   }
 
-  private int[] selectBuckets(Stage stage, Layout layout, BitSet keyHolders, double rowCount) {
-    if (shape.isFullyReplicated()) {
-      return NodeSelector.roundShares(selector.selectHashBuckets(stage.estimate().hashNodeCount()));
-    }
-    // Exchanged rows may be far more than estimated, and a replica without rows gets no task.
+  private int[] addWorkerPartitions(Stage stage, Layout layout) {
+    BitSet owners = selector.selectWorkers(stage.estimate().hashNodeCount());
+    return layout.addPartitions(countPartitions(stage, 1, owners), owners, selector.getWorkers());
+  }
+
+  private int[] addOwnerPartitions(Stage stage, Layout layout, BitSet keyHolders, double share) {
+    // Exchanged rows may be far more than estimated, and a partition without rows gets no task.
     double minRowCount =
         stage.source() == null ? 0 : (double) keyHolders.cardinality() * NodeSelector.ROWS_PER_NODE;
-    int[] nodes = selector.selectReplicas(keyHolders, Math.max(minRowCount, rowCount));
-    layout.addReaders(nodes, keyHolders);
-    return selector.createBuckets(nodes);
+    BitSet owners =
+        BitSets.collect(
+            Arrays.stream(
+                selector.selectReplicas(
+                    keyHolders, Math.max(minRowCount, share * stage.estimate().rowCount()))));
+    return layout.addPartitions(
+        countPartitions(stage, share, owners), owners, selector.selectHelpers(keyHolders));
+  }
+
+  /** Returns a multiple of the owners, so that equally fast ones finish together. */
+  private static int countPartitions(Stage stage, double share, BitSet owners) {
+    double pieceCount = share * Math.min(MAX_PIECE_COUNT, stage.estimate().pieceCount());
+    return owners.cardinality()
+        * Math.clamp(
+            Math.round(pieceCount / owners.cardinality()), 1, StageEstimate.MAX_PIECES_PER_NODE);
   }
 
   private static long[] listValues(NavigableMap<Key, ?> intervalsByValue) {

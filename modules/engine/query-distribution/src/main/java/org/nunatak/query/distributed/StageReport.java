@@ -9,26 +9,30 @@ import org.nunatak.rpc.Peer;
  * The measurements of one stage.
  *
  * @param loadsByNode the work of the tasks whose rows count
+ * @param taskCount exceeds the pieces by those that were repeated
  * @param callCount the calls that started its tasks and that pulled their input
  * @param roundCount the sequential round trips from the start of the fragment to the end of the
  *     stage
- * @param elapsedNanos the time until its last node had finished
- * @param meanTaskNanos the mean time of a task, which is much less if the work is uneven
  */
 public record StageReport(
     Map<Peer, Load> loadsByNode,
+    int finishedPieceCount,
+    int pieceCount,
+    int taskCount,
     long callCount,
-    int roundCount,
-    long elapsedNanos,
-    long meanTaskNanos) {
-
-  /** The work of some tasks, and the size of their output. */
-  public record Load(long processedRowCount, long byteCount, long cpuNanos) {
+    int roundCount) {
+  /**
+   * The work of some tasks, and the size of their output.
+   *
+   * @param endNanos the time from the start of the stage until the last of them had finished
+   */
+  public record Load(long processedRowCount, long byteCount, long cpuNanos, long endNanos) {
     Load addLoad(Load other) {
       return new Load(
           processedRowCount + other.processedRowCount,
           byteCount + other.byteCount,
-          cpuNanos + other.cpuNanos);
+          cpuNanos + other.cpuNanos,
+          Math.max(endNanos, other.endNanos));
     }
 
     String formatLoad() {
@@ -42,7 +46,7 @@ public record StageReport(
   }
 
   Load sumLoads() {
-    return loadsByNode.values().stream().reduce(new Load(0, 0, 0), Load::addLoad);
+    return loadsByNode.values().stream().reduce(new Load(0, 0, 0, 0), Load::addLoad);
   }
 
   long countProcessedRows() {
@@ -53,10 +57,12 @@ public record StageReport(
   public String formatReport() {
     return String.format(
             Locale.ROOT,
-            "from %d nodes in %.3f ms, mean %.3f ms, %s, calls %d, rounds so far %d",
+            "from %d nodes in %.3f ms, mean %.3f ms, pieces %s, tasks %d, %s, calls %d, rounds so far %d",
             loadsByNode.size(),
-            elapsedNanos / 1e6,
-            meanTaskNanos / 1e6,
+            sumLoads().endNanos / 1e6,
+            loadsByNode.values().stream().mapToLong(Load::endNanos).average().orElse(0) / 1e6,
+            (finishedPieceCount < pieceCount ? finishedPieceCount + " of " : "") + pieceCount,
+            taskCount,
             sumLoads().formatLoad(),
             callCount,
             roundCount)

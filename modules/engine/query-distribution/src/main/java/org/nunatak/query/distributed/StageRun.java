@@ -2,9 +2,7 @@ package org.nunatak.query.distributed;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,15 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.distributed.StageMessages.Source;
-import org.nunatak.query.distributed.StageMessages.TaskId;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
+import org.nunatak.query.distributed.StagePlacement.Division;
 import org.nunatak.query.distributed.StageTasks.Output;
 import org.nunatak.query.distributed.StageTasks.Task;
 import org.nunatak.query.exchange.Exchange;
@@ -46,11 +45,12 @@ final class StageRun {
   final List<StageRun> inputs;
 
   private @Nullable StageTasks tasks;
-  private List<TaskPart> parts = List.of();
+  private List<Piece> pieces = List.of();
 
   /** The run from which the consumer pulls the rows: this one or its relay. Null until chosen. */
   private @Nullable StageRun supplier;
 
+  private final BitSet receivingNodes = new BitSet();
   private long pageCallCount;
   private boolean isReleased;
 
@@ -113,113 +113,124 @@ final class StageRun {
       return null;
     }
     input.supplier = input;
-    List<TaskPart> relayParts = RelayGrid.divideOutput(input, listReceivers(input));
-    if (relayParts.isEmpty()) {
+    List<Piece> relayPieces =
+        RelayGrid.divideOutput(input, placement.partitions(), listReceivers(input));
+    if (relayPieces.isEmpty()) {
       return null;
     }
     StageRun relay =
         new StageRun(
             relayId, fragment, TaskRequest.RELAY_STAGE_INDEX, input.placement, List.of(input));
-    relay.parts = relayParts;
+    relay.pieces = relayPieces;
     input.supplier = relay;
     return relay;
   }
 
-  /** Returns the sorted destinations of the rows, or the likely receivers of a broadcast. */
+  /** Returns the sorted partitions that have rows of {@code input}, or are likely to read it. */
   private int[] listReceivers(StageRun input) {
-    IntStream nodes = IntStream.range(0, placement.slicesByNode().size());
+    List<Partition> partitions = placement.partitions();
+    IntStream destinations = IntStream.range(0, partitions.size());
     if (!input.isBroadcast()) {
-      long[] rowCounts = input.countRowsByNode();
-      return nodes.filter(node -> rowCounts[node] > 0).toArray();
+      long[] rowCounts = sumRowCounts(Stream.of(input));
+      return destinations.filter(destination -> rowCounts[destination] > 0).toArray();
     }
-    return placement.hasSource()
-        ? inputs.getFirst().placement.outputRouting().listDestinations()
-        : nodes.filter(placement::hasScanKeys).toArray();
+    return destinations
+        .filter(destination ->
+            placement.division() != Division.BY_KEYS
+                || partitions.get(destination).keys().hasKeys())
+        .toArray();
   }
 
-  /** Returns the original tasks, once all inputs have finished. */
-  List<Task> createTasks(BitSet avoidedNodes, long nowNanos) {
-    parts = isRelay() ? parts : listParts();
-    tasks = new StageTasks(nowNanos);
-    // A backup for one slice would still pull the exchanged rows of all slices.
-    boolean isDivisible = inputs.stream().allMatch(StageRun::isBroadcast);
-    Multiset<Integer> taskCounts = HashMultiset.create(Lists.transform(parts, TaskPart::node));
-    BitSet relayNodes = isRelay() ? listRelayNodes() : null;
-    List<Task> originals = new ArrayList<>();
-    for (TaskPart part : parts) {
-      List<ScanSlice> slices =
-          isRelay()
-              ? List.of(ScanSlice.NO_SCANS)
-              : placement.slicesByNode().get(part.destination());
-      BitSet replicas =
-          relayNodes != null ? relayNodes : placement.replicasByNode().get(part.destination());
-      int node = part.node();
-      if (avoidedNodes.get(node)) {
-        node =
-            replicas.stream()
-                .filter(replica -> !avoidedNodes.get(replica))
-                .boxed()
-                .min(Comparator.comparingInt(taskCounts::count))
-                .orElse(node);
-        taskCounts.add(node);
-      }
-      originals.add(
-          tasks.addPartition(
-              node, isDivisible ? slices : List.of(ScanSlice.mergeSlices(slices)), replicas));
-    }
-    return originals;
+  /** Forms the pieces, once all inputs have finished. */
+  void startStage(BitSet avoidedNodes, long nowNanos) {
+    pieces =
+        (isRelay() ? pieces : cutPieces())
+            .stream()
+                .map(piece ->
+                    new Piece(
+                        piece.partition().avoidNodes(avoidedNodes), piece.rows(), piece.size()))
+                .toList();
+    tasks =
+        new StageTasks(
+            pieces,
+            placement.forcedAdaptations().contains(StageAdaptation.REPEATED_PIECE),
+            nowNanos);
   }
 
-  /** Returns the nodes that may repeat a relay task. */
-  private BitSet listRelayNodes() {
-    BitSet nodes = StageTasks.findHolders(inputs.getFirst().getTasks().getOutputs());
-    parts.forEach(part -> nodes.set(part.node()));
-    return nodes;
+  private List<Piece> cutPieces() {
+    List<Partition> partitions = placement.partitions();
+    return switch (placement.division()) {
+      case NONE, BY_KEYS ->
+          IntStream.range(0, partitions.size())
+              .filter(index ->
+                  placement.division() == Division.NONE || partitions.get(index).keys().hasKeys())
+              .mapToObj(index ->
+                  new Piece(partitions.get(index), new RowSelection(index, index + 1, null), 1))
+              .toList();
+      case BY_SOURCE ->
+          new PieceCutter(
+                  partitions,
+                  sumRowCounts(inputs.stream().limit(1)),
+                  placement.pieceRowCount(),
+                  placement.minSplitRowCount())
+              .cutPieces(
+                  listSuppliers().getFirst().listSenders(), sumRowCounts(inputs.stream().skip(1)));
+      // Only the first input can be selected by its senders.
+      case BY_BRANCHES ->
+          new PieceCutter(
+                  partitions,
+                  sumRowCounts(inputs.stream()),
+                  placement.pieceRowCount(),
+                  Long.MAX_VALUE)
+              .cutPieces(List.of(), new long[partitions.size()]);
+    };
   }
 
-  private List<TaskPart> listParts() {
-    if (placement.onlyNode() != StagePlacement.DIVIDED) {
-      return List.of(new TaskPart(placement.onlyNode(), 0, null));
-    }
-    int nodeCount = placement.slicesByNode().size();
-    if (!placement.hasSource() || inputs.getFirst().isLocal()) {
-      List<long[]> localRowCounts =
-          inputs.stream().filter(StageRun::isLocal).map(StageRun::countRowsByNode).toList();
-      return IntStream.range(0, nodeCount)
-          .filter(node ->
-              placement.hasScanKeys(node)
-                  || localRowCounts.stream().anyMatch(counts -> counts[node] > 0))
-          .mapToObj(node -> new TaskPart(node, node, null))
-          .toList();
-    }
-    StageTasks senders = listSuppliers().getFirst().getTasks();
-    long[][] rowCounts = new long[nodeCount][senders.getPartitionCount()];
-    for (Output output : senders.getOutputs()) {
-      for (int node = 0; node < nodeCount; node++) {
-        rowCounts[node][output.task().partition()] += output.result().getRowCount(node);
-      }
-    }
-    List<long[]> tableRowCounts = inputs.stream().skip(1).map(StageRun::countRowsByNode).toList();
-    return new PartitionSplitter(
-            placement.replicasByNode(), placement.minSplitRowCount(), rowCounts)
-        .splitPartitions(node -> tableRowCounts.stream().mapToLong(counts -> counts[node]).sum());
+  /** Returns the finished pieces, ordered by their nodes. */
+  private List<PieceCutter.Sender> listSenders() {
+    return getTasks()
+        .streamOutputs()
+        .sorted(Comparator.comparingInt(output -> output.task().node()))
+        .map(output ->
+            new PieceCutter.Sender(output.task().pieceIndex(), output.result().rowCounts()))
+        .toList();
+  }
+
+  /** Returns the rows that {@code producers} have for each partition, without broadcasts. */
+  private long[] sumRowCounts(Stream<StageRun> producers) {
+    long[] rowCounts = new long[placement.partitions().size()];
+    producers
+        .filter(producer -> !producer.isBroadcast())
+        .flatMap(StageRun::streamResults)
+        .forEach(result -> {
+          for (int index = 0; index < result.rowCounts().length; index++) {
+            rowCounts[index] += result.rowCounts()[index];
+          }
+        });
+    return rowCounts;
   }
 
   /** Returns the routing of the source, as far as a task needs it. */
   Routing getInputRouting(Task task) {
-    return placement.hasSource() && !isRelay()
+    RowSelection rows = getTasks().getPiece(task).rows();
+    return placement.division() == Division.BY_SOURCE && !isRelay()
         ? inputs
             .getFirst()
             .placement
             .outputRouting()
-            .restrictTo(parts.get(task.partition()).destination())
-        : Routing.fromNodes(0);
+            .restrictTo(rows.destination(), rows.destinationLimit())
+        : Routing.fromPartitions(0);
   }
 
-  /** Every task of a partition routes its rows alike, wherever it runs. */
+  /** Every task of a piece routes its rows alike, wherever it runs. */
   Routing getOutputRouting(Task task) {
-    return isLocal() || isRelay()
-        ? Routing.fromNodes(parts.get(task.partition()).node())
+    if (isRelay()) {
+      return Routing.fromPartitions(0);
+    }
+    return isLocal()
+        ? Routing.fromPartitions(
+            getTasks().getFirstTask(task).node() * StagePlacement.LOCAL_PARTITIONS_PER_NODE
+                + task.pieceIndex() % StagePlacement.LOCAL_PARTITIONS_PER_NODE)
         : placement.outputRouting();
   }
 
@@ -231,63 +242,60 @@ final class StageRun {
     return placement.output() instanceof Exchange.Broadcast;
   }
 
-  private long[] countRowsByNode() {
-    long[] rowCounts = new long[placement.slicesByNode().size()];
-    for (Output output : getTasks().getOutputs()) {
-      for (int node = 0; node < rowCounts.length; node++) {
-        rowCounts[node] += output.result().getRowCount(isBroadcast() ? 0 : node);
-      }
-    }
-    return rowCounts;
-  }
-
   long countRows() {
     return streamResults().flatMapToLong(result -> Arrays.stream(result.rowCounts())).sum();
   }
 
   Stream<TaskResult> streamResults() {
-    return getTasks().getOutputs().stream().map(Output::result);
+    return getTasks().streamOutputs().map(Output::result);
   }
 
   List<TaskInput> createInputs(Task task, long sessionId, IntFunction<Peer> peers) {
-    TaskPart part = parts.get(task.partition());
     List<TaskInput> taskInputs = new ArrayList<>();
     for (StageRun input : listSuppliers()) {
-      taskInputs.add(
-          input.describeOutput(
-              sessionId, peers, input.selectRows(part, task.partition(), taskInputs.isEmpty())));
-      pageCallCount += taskInputs.getLast().countPages();
+      RowSelection rows =
+          input.selectRows(
+              getTasks().getPiece(task).rows(), task.pieceIndex(), taskInputs.isEmpty());
+      taskInputs.add(input.describeOutput(sessionId, peers, rows, task.index()));
+      // The tasks of a node share a broadcast table.
+      if (!input.isBroadcast() || !receivingNodes.get(task.node())) {
+        pageCallCount += taskInputs.getLast().countPages();
+      }
     }
+    receivingNodes.set(task.node());
     return taskInputs;
   }
 
-  /** Returns which rows of this run the consumer's {@code partition} with {@code part} reads. */
-  private TaskPart selectRows(TaskPart part, int partition, boolean isFirstInput) {
+  /**
+   * Returns which rows of this run the consumer's piece {@code pieceIndex} with {@code rows} reads.
+   */
+  private RowSelection selectRows(RowSelection rows, int pieceIndex, boolean isFirstInput) {
     if (!isBroadcast()) {
-      return isFirstInput ? part : new TaskPart(part.node(), part.destination(), null);
-    }
-    if (!isRelay()) {
-      return new TaskPart(part.node(), 0, null);
+      return isFirstInput ? rows : rows.includeAllSenders();
     }
     // Each relay task of a broadcast has all rows.
-    BitSet senders = new BitSet();
-    senders.set(partition % parts.size());
-    return new TaskPart(part.node(), 0, senders);
+    return isRelay()
+        ? new RowSelection(0, 1, BitSets.collect(IntStream.of(pieceIndex % pieces.size())))
+        : RowSelection.SINGLE_DESTINATION;
   }
 
-  TaskInput describeOutput(long sessionId, IntFunction<Peer> peers, TaskPart part) {
-    BitSet senders = part.senders();
-    List<Source> sources = new ArrayList<>();
+  /** Receivers with different values of {@code rotation} start with different sources. */
+  TaskInput describeOutput(
+      long sessionId, IntFunction<Peer> peers, RowSelection rows, int rotation) {
+    BitSet senders = rows.senders();
+    Map<Integer, List<Integer>> taskIndexesByNode = new TreeMap<>();
+    Map<Integer, Long> wordCountsByNode = new HashMap<>();
     List<long[]> inlineBlocks = new ArrayList<>();
     long rowCount = 0;
-    for (Output output : getTasks().getOutputs()) {
-      if (senders != null && !senders.get(output.task().partition())) {
+    for (Output output : getTasks().streamOutputs().toList()) {
+      Task task = output.task();
+      if (senders != null && !senders.get(task.pieceIndex())) {
         continue;
       }
       TaskResult result = output.result();
       long wordCount = 0;
-      int limit = Math.min(part.destinationLimit(), result.rowCounts().length);
-      for (int destination = part.destination(); destination < limit; destination++) {
+      int limit = Math.min(rows.destinationLimit(), result.rowCounts().length);
+      for (int destination = rows.destination(); destination < limit; destination++) {
         rowCount += result.rowCounts()[destination];
         if (result.isInline()) {
           inlineBlocks.add(result.inlineBlocks().get(destination));
@@ -296,16 +304,20 @@ final class StageRun {
         }
       }
       if (wordCount > 0) {
-        Task task = output.task();
-        sources.add(new Source(peers.apply(task.node()), new TaskId(id, task.index()), wordCount));
+        taskIndexesByNode.computeIfAbsent(task.node(), _ -> new ArrayList<>()).add(task.index());
+        wordCountsByNode.merge(task.node(), wordCount, Long::sum);
       }
     }
-    // Each receiver starts with another source.
-    Collections.rotate(sources, part.node());
+    List<Source> sources = new ArrayList<>();
+    taskIndexesByNode.forEach((node, taskIndexes) ->
+        sources.add(
+            new Source(
+                peers.apply(node), id, taskIndexes, wordCountsByNode.getOrDefault(node, 0L))));
+    Collections.rotate(sources, rotation);
     return new TaskInput(
         sessionId,
-        part.destination(),
-        part.destinationLimit(),
+        rows.destination(),
+        rows.destinationLimit(),
         rowCount,
         Longs.concat(inlineBlocks.toArray(long[][]::new)),
         sources);
@@ -314,34 +326,51 @@ final class StageRun {
   /** Describes the tasks of this finished stage. */
   Set<StageAdaptation> listAdaptations() {
     Set<StageAdaptation> adaptations = EnumSet.noneOf(StageAdaptation.class);
-    if (getTasks().getOutputs().size() > getTasks().getPartitionCount()) {
-      adaptations.add(StageAdaptation.DIVIDED_BACKUP);
+    if (getTasks()
+        .streamOutputs()
+        .anyMatch(output -> !output.task().equals(getTasks().getFirstTask(output.task())))) {
+      adaptations.add(StageAdaptation.REPEATED_PIECE);
     }
-    if (parts.stream().anyMatch(part -> part.senders() != null)) {
-      adaptations.add(StageAdaptation.SPLIT_PARTITION);
+    for (Piece piece : pieces) {
+      if (piece.rows().senders() != null) {
+        adaptations.add(StageAdaptation.SPLIT_PARTITION);
+      } else if (piece.rows().destinationLimit() > piece.rows().destination() + 1) {
+        adaptations.add(StageAdaptation.MERGED_PARTITIONS);
+      }
+    }
+    if (listSuppliers().stream().anyMatch(StageRun::isRelay)) {
+      adaptations.add(StageAdaptation.RELAYED_INPUT);
     }
     return adaptations;
   }
 
+  /** Returns the measurements of the pieces that have finished. */
   StageReport createReport(IntFunction<Peer> peers) {
     Map<Peer, StageReport.Load> loadsByNode = new HashMap<>();
-    for (Output output : getTasks().getOutputs()) {
-      TaskResult result = output.result();
-      loadsByNode.merge(
-          peers.apply(output.task().node()),
-          new StageReport.Load(result.processedRowCount(), result.countBytes(), result.cpuNanos()),
-          StageReport.Load::addLoad);
-    }
+    getTasks()
+        .streamOutputs()
+        .forEach(output -> {
+          TaskResult result = output.result();
+          loadsByNode.merge(
+              peers.apply(output.task().node()),
+              new StageReport.Load(
+                  result.processedRowCount(),
+                  result.countBytes(),
+                  result.cpuNanos(),
+                  output.endNanos()),
+              StageReport.Load::addLoad);
+        });
     return new StageReport(
         loadsByNode,
+        getTasks().getFinishedPieceCount(),
+        pieces.size(),
+        getTasks().getTaskCount(),
         countCalls()
             + listSuppliers().stream()
                 .filter(StageRun::isRelay)
                 .mapToLong(StageRun::countCalls)
                 .sum(),
-        countRounds(),
-        getTasks().getElapsedNanos(),
-        (long) streamResults().mapToLong(TaskResult::elapsedNanos).average().orElse(0));
+        countRounds());
   }
 
   private long countCalls() {

@@ -5,16 +5,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
@@ -25,30 +25,15 @@ import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.distributed.StageMessages.TaskId;
-import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.exchange.BlockBuffer;
-import org.nunatak.query.exchange.Exchange;
-import org.nunatak.query.exchange.ExchangeStep;
-import org.nunatak.query.exchange.Routing;
-import org.nunatak.query.exchange.StageInput;
-import org.nunatak.query.exchange.StageOutput;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.execution.Execution;
-import org.nunatak.query.execution.Pipeline;
-import org.nunatak.query.execution.PipelineRun;
-import org.nunatak.query.execution.PlanPart;
-import org.nunatak.query.execution.Profile;
-import org.nunatak.query.execution.ScanKeys;
-import org.nunatak.query.execution.ServiceCallLog;
-import org.nunatak.query.execution.Step;
-import org.nunatak.query.execution.Worker;
-import org.nunatak.query.planner.PlanSize;
 import org.nunatak.query.schedule.RunningQuery;
-import org.nunatak.query.stage.Stage;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -62,7 +47,9 @@ final class StageSession implements SessionTable.Session {
   private final BiFunction<byte[], Deadline, StagedPlan> planFactory;
   private final Deadline deadline;
   private final QueryMemory outputMemory;
-  private final Map<TaskId, List<BlockBuffer>> outputsByTask = new HashMap<>();
+  private final Map<TaskId, BlockBuffer> outputsByTask = new HashMap<>();
+  private final Map<TaskId, StageTask> runningTasks = new ConcurrentHashMap<>();
+  private final Map<Integer, SharedStage> sharedStagesById = new HashMap<>();
 
   /** Held while the first task opens the snapshot, which network threads must not wait for. */
   private final Object snapshotLock = new Object();
@@ -100,13 +87,19 @@ final class StageSession implements SessionTable.Session {
               StoreException.Code.UNAVAILABLE,
               "the node has no memory for %d bytes of a task's input".formatted(inlineBytes)));
     }
-    return submitTask(request).whenComplete((_, _) -> account.releaseBytes(inlineBytes));
+    StageTask task = new StageTask(services.gateway(), request, deadline, outputMemory);
+    runningTasks.put(request.taskId(), task);
+    return submitTask(request, task)
+        .whenComplete((_, _) -> {
+          runningTasks.remove(request.taskId());
+          account.releaseBytes(inlineBytes);
+        });
   }
 
-  private CompletableFuture<TaskResult> submitTask(TaskRequest request) {
+  private CompletableFuture<TaskResult> submitTask(TaskRequest request, StageTask task) {
     try {
       return CompletableFuture.supplyAsync(
-          () -> runTask(request),
+          () -> runTask(request, task),
           request.context().isDelegated() ? Thread::startVirtualThread : taskThreads);
     } catch (RejectedExecutionException _) {
       return CompletableFuture.failedFuture(
@@ -114,62 +107,69 @@ final class StageSession implements SessionTable.Session {
     }
   }
 
-  private TaskResult runTask(TaskRequest request) {
-    SessionContext context = request.context();
+  private TaskResult runTask(TaskRequest request, StageTask task) {
     addUser();
     try (RunningQuery query = services.scheduler().admitQuery(deadline);
         QueryMemory memory = services.memoryFactory().apply(deadline)) {
       query.markLong();
+      releaseSharedStages(request.finishedStages()::contains);
       releaseOutputs(taskId -> request.releasedStages().contains(taskId.stageId()));
       if (request.stageIndex() == TaskRequest.RELAY_STAGE_INDEX) {
-        return relayBlocks(request, memory, query);
+        return publishOutcome(request, task, task.relayBlocks(memory), query);
       }
-      StagedPlan plan = planFactory.apply(context.plan(), deadline);
-      Execution execution =
-          new Execution(
-              openBindings(context, plan.shape().isFullyReplicated() && !context.isDelegated()),
-              plan.slotCount(),
-              plan.batchRowLimit(),
-              query,
-              memory,
-              (_, _, _, _) -> {
-                throw new IllegalStateException("a stage must not call a SERVICE");
-              },
-              new ServiceCallLog(memory),
-              context.isProfiled() ? new Profile() : null);
-      return context.isDelegated()
-          ? coordinateFragment(plan, request, execution, query)
-          : runStage(plan, request, execution, query);
+      StagedPlan plan = planFactory.apply(request.context().plan(), deadline);
+      SharedStage shared = acquireSharedStage(request, plan);
+      try {
+        return request.context().isDelegated()
+            ? coordinateFragment(plan, request, shared.createExecution(plan, query, false), query)
+            : publishOutcome(
+                request, task, runStage(request, task, plan, shared, query, memory), query);
+      } finally {
+        shared.removeUser();
+      }
     } finally {
       removeUser();
     }
   }
 
-  private TaskResult relayBlocks(TaskRequest request, QueryMemory memory, RunningQuery query) {
-    TaskInput input = request.inputs().getFirst();
-    List<BlockBuffer> buffers =
-        Stream.generate(() -> new BlockBuffer(outputMemory))
-            .limit(input.destinationLimit())
-            .toList();
-    PageFetcher pages = createFetcher(input, memory);
+  /** A shared table keeps its failure, so the tasks after one start with new tables. */
+  private StageTask.Outcome runStage(
+      TaskRequest request,
+      StageTask task,
+      StagedPlan plan,
+      SharedStage shared,
+      RunningQuery query,
+      QueryMemory memory) {
+    StageTask.Outcome outcome = null;
     try {
-      for (long[] page = pages.get(); page.length > 0; page = pages.get()) {
-        BlockBuffer.distributeBlocks(page, buffers);
+      outcome = task.runStage(plan, shared, query, memory);
+      return outcome;
+    } finally {
+      if (!(outcome instanceof StageTask.Outcome.Rows)) {
+        releaseSharedStages(stageId -> stageId == request.taskId().stageId());
       }
-    } catch (StoreException failure) {
-      buffers.forEach(BlockBuffer::close);
-      return reportLostSource(List.of(pages), failure);
     }
-    return publishOutput(request, buffers, Buffers.NO_LONGS, query, 0, null);
   }
 
-  /** Throws {@code failure} unless one of {@code inputs} could not pull its rows. */
-  private static TaskResult reportLostSource(List<PageFetcher> inputs, StoreException failure) {
-    return inputs.stream()
-        .flatMap(input -> Stream.ofNullable(input.findLostSource()))
-        .findFirst()
-        .map(TaskResult::fromLostSource)
-        .orElseThrow(() -> failure);
+  private synchronized SharedStage acquireSharedStage(TaskRequest request, StagedPlan plan) {
+    SessionContext context = request.context();
+    SharedStage shared =
+        sharedStagesById.computeIfAbsent(
+            request.taskId().stageId(),
+            _ ->
+                new SharedStage(
+                    services.memoryFactory().apply(deadline),
+                    () ->
+                        openBindings(
+                            context, plan.shape().isFullyReplicated() && !context.isDelegated())));
+    shared.addUser();
+    return shared;
+  }
+
+  private synchronized void releaseSharedStages(Predicate<Integer> isReleased) {
+    Map<Integer, SharedStage> released = Maps.filterKeys(sharedStagesById, isReleased::test);
+    released.values().forEach(SharedStage::removeUser);
+    released.clear();
   }
 
   private TaskResult coordinateFragment(
@@ -181,61 +181,50 @@ final class StageSession implements SessionTable.Session {
             .runFragment(plan, request.context(), execution, outputMemory);
     return publishOutput(
         request,
-        List.of(result.rows()),
+        result.rows(),
         Buffers.NO_LONGS,
         query,
         result.reports().values().stream().mapToLong(StageReport::countProcessedRows).sum(),
         FragmentId.fromFragment(result.fragment()));
   }
 
-  private TaskResult runStage(
-      StagedPlan plan, TaskRequest request, Execution execution, RunningQuery query) {
-    Stage stage =
-        request.fragment().deriveFragment(plan.getPlanner()).stages().get(request.stageIndex());
-    if (stage.readsRemotely() && !execution.getBindings().source().isLocal()) {
-      query.markRemote();
-    }
-    Pipeline producer = stage.output().getProducer();
-    PlanSize.measurePipeline(producer, plan.slotCount(), plan.planBytes())
-        .reserveOperators(query, producer, plan.batchRowLimit());
-    List<PageFetcher> inputs = assignInput(execution, stage, request);
-    StageOutput output =
-        new StageOutput(
-            outputMemory,
-            stage.output().getFormat(),
-            stage.output().getExchange(),
-            request.outputRouting(),
-            stage.rowLimit());
-    try {
-      PipelineRun.runPipeline(
-          producer,
-          execution.createUnitBatch(),
-          new Worker(execution),
-          stage.rowLimit(),
-          output::createWriter);
-    } catch (StoreException failure) {
-      output.close();
-      return reportLostSource(inputs, failure);
-    }
-    output.flushWriters();
-    return publishOutput(
-        request,
-        output.getBuffers(),
-        listStepTotals(stage, execution.getProfile()),
-        query,
-        query.getProcessedRowCount(),
-        null);
+  private TaskResult publishOutcome(
+      TaskRequest request, StageTask task, StageTask.Outcome outcome, RunningQuery query) {
+    return switch (outcome) {
+      case StageTask.Outcome.LostSource(Peer source) -> TaskResult.fromLostSource(source);
+      case StageTask.Outcome.Rows(BlockBuffer buffer, long[] stepTotals) -> {
+        if (task.isCancelled()) {
+          buffer.close();
+          throw new StoreException(
+              StoreException.Code.CANCELLED, "another task has finished the same piece");
+        }
+        yield publishOutput(request, buffer, stepTotals, query, query.getProcessedRowCount(), null);
+      }
+    };
+  }
+
+  @Override
+  public void cancelTask(TaskId taskId) {
+    Optional.ofNullable(runningTasks.get(taskId)).ifPresent(StageTask::cancelTask);
+    releaseOutputs(taskId::equals);
   }
 
   @Override
   public synchronized long[] readPage(PageRequest request, int pageWordCount) {
-    List<BlockBuffer> buffers = outputsByTask.get(request.taskId());
-    return buffers == null
-        ? Buffers.NO_LONGS
-        : BlockBuffer.readConcatenatedPage(
-            buffers.subList(request.destination(), request.destinationLimit()),
-            request.offset(),
-            pageWordCount);
+    List<BlockBuffer> buffers = new ArrayList<>();
+    for (int taskIndex : request.taskIndexes()) {
+      BlockBuffer buffer = outputsByTask.get(new TaskId(request.stageId(), taskIndex));
+      if (buffer == null) {
+        return Buffers.NO_LONGS;
+      }
+      buffers.add(buffer);
+    }
+    return BlockBuffer.readPage(
+        buffers,
+        request.destination(),
+        request.destinationLimit(),
+        request.offset(),
+        pageWordCount);
   }
 
   @Override
@@ -284,67 +273,15 @@ final class StageSession implements SessionTable.Session {
     return GraphSet.of(names == null ? null : terms.resolveTerms(names), includesDefaultGraph);
   }
 
-  private List<PageFetcher> assignInput(Execution execution, Stage stage, TaskRequest request) {
-    IdentityHashMap<Step, ScanKeys> scanKeys = new IdentityHashMap<>();
-    for (int i = 0; i < stage.scans().size(); i++) {
-      scanKeys.put(stage.scans().get(i).step(), request.scanKeys().get(i));
-    }
-    execution.setPlanPart(
-        new PlanPart(Map.of(), stage.replacements(), scanKeys, stage.ownerLookups(), true));
-    execution.enableParallelism();
-    List<ExchangeStep> exchanges = stage.listInputs();
-    List<PageFetcher> fetchers = new ArrayList<>();
-    for (int i = 0; i < exchanges.size(); i++) {
-      TaskInput input = request.inputs().get(i);
-      PageFetcher pages = createFetcher(input, execution.getMemory());
-      fetchers.add(pages);
-      // A scan may have no row on this node, and then never reads a broadcast table.
-      if (stage.source() != null
-          || !(exchanges.get(i).getExchange() instanceof Exchange.Broadcast)) {
-        pages.requestPages();
-      }
-      exchanges
-          .get(i)
-          .setInput(
-              execution,
-              new StageInput(
-                  pages,
-                  input.rowCount(),
-                  i == 0 && stage.source() != null
-                      ? request.inputRouting()
-                      : Routing.fromNodes(0)));
-    }
-    return fetchers;
-  }
-
-  private PageFetcher createFetcher(TaskInput input, QueryMemory memory) {
-    return new PageFetcher(
-        services.gateway().getTransport(),
-        memory.getResidentAccount(),
-        input,
-        PageFetcher.choosePageWordCount(services.gateway()),
-        deadline::checkActive);
-  }
-
   private synchronized void releaseOutputs(Predicate<TaskId> isReleased) {
-    Map<TaskId, List<BlockBuffer>> released = Maps.filterKeys(outputsByTask, isReleased::test);
-    released.values().forEach(buffers -> buffers.forEach(BlockBuffer::close));
+    Map<TaskId, BlockBuffer> released = Maps.filterKeys(outputsByTask, isReleased::test);
+    released.values().forEach(BlockBuffer::close);
     released.clear();
-  }
-
-  private static long[] listStepTotals(Stage stage, @Nullable Profile profile) {
-    return profile == null
-        ? Buffers.NO_LONGS
-        : stage.listSteps().stream()
-            .map(profile::getCounters)
-            .flatMapToLong(
-                counters -> LongStream.of(counters.getOutputRowCount(), counters.getNanos()))
-            .toArray();
   }
 
   private TaskResult publishOutput(
       TaskRequest request,
-      List<BlockBuffer> buffers,
+      BlockBuffer buffer,
       long[] stepTotals,
       RunningQuery query,
       long processedRowCount,
@@ -352,17 +289,15 @@ final class StageSession implements SessionTable.Session {
     LeaderTracker tracker = services.gateway().getLeaderTracker();
     // The task may have read commits of a leadership that began while it ran.
     tracker.checkSharedHistory(request.context().senderPoint());
-    int wordLimit = request.inlineWordLimit();
-    long[] wordCounts = buffers.stream().mapToLong(BlockBuffer::getWordCount).toArray();
+    long[] wordCounts = buffer.listWordCounts();
     TaskResult result =
         new TaskResult(
-            buffers.stream().mapToLong(BlockBuffer::getRowCount).toArray(),
+            buffer.listRowCounts(),
             wordCounts,
-            Arrays.stream(wordCounts).sum() <= wordLimit
-                ? buffers.stream().map(buffer -> buffer.readPage(0, wordLimit)).toList()
+            Arrays.stream(wordCounts).sum() <= request.inlineWordLimit()
+                ? IntStream.range(0, wordCounts.length).mapToObj(buffer::readDestination).toList()
                 : List.of(),
             stepTotals,
-            query.getElapsedNanos(),
             query.getCpuNanos(),
             processedRowCount,
             Stream.concat(Stream.of(tracker.getAppliedPoint()), tracker.getSourcePoints().stream())
@@ -370,7 +305,7 @@ final class StageSession implements SessionTable.Session {
             delegatedFragment,
             null);
     synchronized (this) {
-      outputsByTask.put(request.taskId(), buffers);
+      outputsByTask.put(request.taskId(), buffer);
     }
     return result;
   }
@@ -384,6 +319,7 @@ final class StageSession implements SessionTable.Session {
     if (--userCount == 0) {
       // A closed buffer returns no blocks, so a late reader never sees memory that has been reused.
       releaseOutputs(_ -> true);
+      releaseSharedStages(_ -> true);
       outputMemory.close();
       deadline.getMemory().close();
       Optional.ofNullable(snapshot).ifPresent(Snapshot::close);

@@ -1,350 +1,434 @@
 package org.nunatak.query.distributed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Streams;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 
 /**
- * The tasks of one stage. Each partition of the input has an original task, and if that is late or
- * fails, backups that divide it. Whichever finishes first, the original or all backups, supplies
- * the partition's rows, and the other results are ignored. Performs no I/O.
+ * Hands the pieces of one stage to nodes as these become free, so that each gets work in proportion
+ * to its speed. An idle replica takes over a waiting piece, or repeats a late one. The first task
+ * to finish a piece supplies all its rows, and no other task supplies any. Performs no I/O. See
+ * journal/stage-pieces.md.
  */
 final class StageTasks {
-  /** No partition is late until this share has finished, which bounds the repeated work. */
-  private static final double MIN_FINISHED_FRACTION = 0.75;
+  /** The second task uses the cores while the first waits for messages or runs on one thread. */
+  private static final int MAX_TASKS_PER_NODE = 2;
 
   /** A task is late after this multiple of the usual time, and {@link #MIN_DELAY_NANOS}. */
-  private static final double LATE_FACTOR = 1.4;
+  private static final double LATE_FACTOR = 1.25;
 
-  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  /** A few round trips, which is what a further node costs. */
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** Fewer backups take half of the usual time or more, and so rarely beat a slow node. */
-  private static final int MIN_FAST_BACKUP_COUNT = 3;
+  /** One run of the piece {@code pieceIndex} on {@code node}. */
+  record Task(int index, int pieceIndex, int node, long startNanos) {}
 
-  private static final double SLOW_BACKUP_LATE_FACTOR = 2;
+  /** A task whose rows count, and the time from the start of the stage to its result. */
+  record Output(Task task, TaskResult result, long endNanos) {}
 
-  private static final long MIN_SLOW_BACKUP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final class PieceState {
+    final int index;
+    final Piece piece;
+    final PieceQueue queue;
 
-  /** The {@code keys} and the exchanged rows of {@code partition}, run on {@code node}. */
-  record Task(int index, int partition, int node, ScanSlice keys) {}
+    /** The running tasks that are expected to finish the piece. */
+    final List<Task> awaitedTasks = new ArrayList<>();
 
-  /** A task whose rows count. */
-  record Output(Task task, TaskResult result) {}
+    /** The running tasks that may still finish it, but are not waited for. */
+    final List<Task> abandonedTasks = new ArrayList<>();
 
-  /** Tasks that together compute one partition. */
-  private static final class TaskGroup {
-    final long startNanos;
-    final List<Task> runningTasks = new ArrayList<>();
-    final List<Output> outputs = new ArrayList<>();
+    @Nullable Task firstTask;
+    @Nullable Output output;
+    boolean hasFailed;
 
-    /** Whether the group may still finish, but is not waited for. */
-    boolean isAbandoned;
-
-    TaskGroup(long startNanos) {
-      this.startNanos = startNanos;
+    PieceState(int index, Piece piece, PieceQueue queue) {
+      this.index = index;
+      this.piece = piece;
+      this.queue = queue;
     }
   }
 
-  private static final class Partition {
-    final int index;
-    final List<ScanSlice> slices;
+  /** The pieces that have the same nodes. */
+  private static final class PieceQueue {
+    final BitSet owners;
     final BitSet replicas;
-    final List<TaskGroup> groups = new ArrayList<>();
 
-    /** Empty until a group has finished. */
-    List<Output> outputs = List.of();
+    /** The pieces that have neither an output nor an awaited task, largest first. */
+    final Queue<PieceState> waitingPieces =
+        new PriorityQueue<>(
+            Comparator.comparingDouble((PieceState state) -> -state.piece.size())
+                .thenComparingInt(state -> state.index));
 
-    boolean hasFailed;
+    final TaskTimes times = new TaskTimes();
 
-    Partition(int index, List<ScanSlice> slices, BitSet replicas) {
-      this.index = index;
-      this.slices = slices;
-      this.replicas = replicas;
+    PieceQueue(Partition partition) {
+      owners = partition.owners();
+      replicas = partition.replicas();
+    }
+  }
+
+  /** The times of finished tasks, scaled to a piece of the usual size. */
+  private static final class TaskTimes {
+    final LongArrayList sortedNanos = new LongArrayList();
+
+    void addTime(long nanos) {
+      int index = Collections.binarySearch(sortedNanos, nanos);
+      sortedNanos.add(index < 0 ? -index - 1 : index, nanos);
     }
 
-    Stream<TaskGroup> streamAwaitedGroups() {
-      return groups.stream().filter(group -> !group.isAbandoned);
+    long getMedianNanos() {
+      return sortedNanos.getLong(sortedNanos.size() / 2);
     }
 
-    void abandonGroups() {
-      groups.forEach(group -> group.isAbandoned = true);
+    long getMaxNanos() {
+      return sortedNanos.getLong(sortedNanos.size() - 1);
     }
   }
 
   private final long startNanos;
-  private final List<Partition> partitions = new ArrayList<>();
-  private final Set<Partition> openPartitions = new LinkedHashSet<>();
-  private final List<Task> tasks = new ArrayList<>();
-  private final List<TaskGroup> groupsByTask = new ArrayList<>();
+  private final boolean forcesRepeats;
+  private final List<PieceState> pieces = new ArrayList<>();
+  private final Map<List<BitSet>, PieceQueue> queuesByNodes = new LinkedHashMap<>();
+  private final Set<Task> awaitedTasks = new LinkedHashSet<>();
+  private final Multiset<Integer> awaitedTaskCounts = HashMultiset.create();
 
-  /** The time of the first task of each node that has finished one, fastest first. */
-  private final Map<Integer, Long> elapsedNanosByNode = new LinkedHashMap<>();
+  /** Includes the tasks that are no longer needed, so that a paused node does not look idle. */
+  private final Multiset<Integer> unansweredTaskCounts = HashMultiset.create();
 
-  /** The nodes that have failed a task, lost rows, or been overtaken by backups. */
-  private final BitSet avoidedNodes = new BitSet();
+  private final Multiset<Integer> finishedTaskCounts = HashMultiset.create();
+  private final TaskTimes times = new TaskTimes();
 
+  /** The nodes that have had a task. */
+  private final BitSet usedNodes = new BitSet();
+
+  /** The nodes that have failed a task or lost rows. */
+  private final BitSet failedNodes = new BitSet();
+
+  /** The nodes whose task a later one has overtaken. */
+  private final BitSet lateNodes = new BitSet();
+
+  private int taskCount;
+  private int openPieceCount;
   private long elapsedNanos;
 
-  StageTasks(long startNanos) {
+  /** With {@code forcesRepeats}, every task is late from its start. */
+  StageTasks(List<Piece> stagePieces, boolean forcesRepeats, long startNanos) {
     this.startNanos = startNanos;
+    this.forcesRepeats = forcesRepeats;
+    for (Piece piece : stagePieces) {
+      Partition partition = piece.partition();
+      PieceQueue queue =
+          queuesByNodes.computeIfAbsent(
+              List.of(partition.owners(), partition.replicas()), _ -> new PieceQueue(partition));
+      pieces.add(new PieceState(pieces.size(), piece, queue));
+      queue.waitingPieces.add(pieces.getLast());
+    }
+    openPieceCount = pieces.size();
+  }
+
+  /** Returns the tasks that should start now. */
+  List<Task> createTasks(long nowNanos) {
+    List<Task> tasks = new ArrayList<>();
+    Map<PieceQueue, BitSet> ownersByQueue = findNodesOfWaitingPieces(this::findUsableOwners);
+    for (int taskLimit = 1; taskLimit <= MAX_TASKS_PER_NODE; taskLimit++) {
+      int limit = taskLimit;
+      // The last pieces wait for the first node that is idle, which is rarely a slow one.
+      assignPieces(
+          ownersByQueue,
+          node -> awaitedTaskCounts.count(node) < limit,
+          limit > 1 ? 1 : 0,
+          tasks,
+          nowNanos);
+    }
+    if (forcesRepeats || nowNanos - startNanos > MIN_DELAY_NANOS) {
+      assignPieces(
+          findNodesOfWaitingPieces(queue -> queue.replicas), this::isIdle, 0, tasks, nowNanos);
+      repeatLatePieces(tasks, nowNanos);
+    }
+    return tasks;
+  }
+
+  private Map<PieceQueue, BitSet> findNodesOfWaitingPieces(Function<PieceQueue, BitSet> finder) {
+    return Maps.toMap(
+        Iterables.filter(queuesByNodes.values(), queue -> !queue.waitingPieces.isEmpty()),
+        finder::apply);
+  }
+
+  /** A piece goes to a node that must read remotely only if no replica can take it. */
+  private BitSet findUsableOwners(PieceQueue queue) {
+    return Stream.of(queue.owners, queue.replicas, usedNodes)
+        .map(nodes -> BitSets.subtract(nodes, failedNodes))
+        .filter(nodes -> !nodes.isEmpty())
+        .findFirst()
+        .orElseGet(BitSet::new);
   }
 
   /**
-   * Returns the original task of the next partition.
-   *
-   * @param slices the parts that backups may each run by itself
-   * @param replicas the nodes for backups
+   * Gives each free node one piece, from the queue with the most waiting pieces per node, provided
+   * that those are at least {@code minBacklog}.
    */
-  Task addPartition(int node, List<ScanSlice> slices, BitSet replicas) {
-    Partition partition = new Partition(partitions.size(), slices, replicas);
-    partitions.add(partition);
-    openPartitions.add(partition);
-    return startGroup(partition, List.of(node), startNanos).getFirst();
+  private void assignPieces(
+      Map<PieceQueue, BitSet> nodesByQueue,
+      IntPredicate isFree,
+      double minBacklog,
+      List<Task> tasks,
+      long nowNanos) {
+    BitSet nodes = new BitSet();
+    nodesByQueue.values().forEach(nodes::or);
+    for (int node : nodes.stream().filter(isFree).toArray()) {
+      PieceQueue longestQueue = null;
+      double maxBacklog = 0;
+      for (Map.Entry<PieceQueue, BitSet> entry : nodesByQueue.entrySet()) {
+        double backlog =
+            entry.getValue().get(node)
+                ? (double) entry.getKey().waitingPieces.size() / entry.getValue().cardinality()
+                : 0;
+        if (backlog > maxBacklog) {
+          maxBacklog = backlog;
+          longestQueue = entry.getKey();
+        }
+      }
+      if (longestQueue != null && maxBacklog >= minBacklog) {
+        tasks.add(startTask(longestQueue.waitingPieces.remove(), node, nowNanos));
+      }
+    }
   }
 
-  private List<Task> startGroup(Partition partition, List<Integer> nodes, long nowNanos) {
-    TaskGroup group = new TaskGroup(nowNanos);
-    partition.groups.add(group);
-    for (List<ScanSlice> slices :
-        Lists.partition(partition.slices, Math.ceilDiv(partition.slices.size(), nodes.size()))) {
-      tasks.add(
-          new Task(
-              tasks.size(),
-              partition.index,
-              nodes.get(group.runningTasks.size()),
-              ScanSlice.mergeSlices(slices)));
-      group.runningTasks.add(tasks.getLast());
-      groupsByTask.add(group);
-    }
-    return List.copyOf(group.runningTasks);
+  private boolean isIdle(int node) {
+    return !unansweredTaskCounts.contains(node) && !failedNodes.get(node);
   }
 
-  void recordResult(Task task, TaskResult result, long nowNanos) {
-    Partition partition = partitions.get(task.partition);
-    TaskGroup group = groupsByTask.get(task.index);
-    elapsedNanosByNode.putIfAbsent(task.node, nowNanos - group.startNanos);
-    group.runningTasks.remove(task);
-    group.outputs.add(new Output(task, result));
-    if (group.runningTasks.isEmpty()
-        && partition.groups.contains(group)
-        && openPartitions.remove(partition)) {
-      partition
-          .streamAwaitedGroups()
-          .flatMap(late -> late.runningTasks.stream())
-          .filter(this::isOriginal)
-          .forEach(late -> avoidedNodes.set(late.node));
-      partition.outputs = group.outputs;
-      partition.abandonGroups();
-      elapsedNanos = nowNanos - startNanos;
+  private void repeatLatePieces(List<Task> tasks, long nowNanos) {
+    for (Task task : List.copyOf(awaitedTasks)) {
+      PieceState state = pieces.get(task.pieceIndex);
+      if (state.awaitedTasks.size() == 1 && isLate(state, nowNanos - task.startNanos)) {
+        state.queue.replicas.stream()
+            .filter(this::isIdle)
+            .boxed()
+            .max(Comparator.comparingInt(finishedTaskCounts::count))
+            .ifPresent(node -> tasks.add(startTask(state, node, nowNanos)));
+      }
     }
+  }
+
+  /** Only pieces on the same nodes have similar sizes, and most others may be empty. */
+  private boolean isLate(PieceState state, long runningNanos) {
+    if (forcesRepeats || 2 * openPieceCount > pieces.size()) {
+      return forcesRepeats;
+    }
+    TaskTimes queueTimes = state.queue.times;
+    long usualNanos =
+        queueTimes.sortedNanos.isEmpty()
+            ? times.getMaxNanos()
+            : Math.max(times.getMedianNanos(), queueTimes.getMedianNanos());
+    return runningNanos > LATE_FACTOR * usualNanos * state.piece.size() + MIN_DELAY_NANOS;
+  }
+
+  private Task startTask(PieceState state, int node, long nowNanos) {
+    Task task = new Task(taskCount++, state.index, node, nowNanos);
+    state.firstTask = Objects.requireNonNullElse(state.firstTask, task);
+    state.awaitedTasks.add(task);
+    awaitedTasks.add(task);
+    awaitedTaskCounts.add(node);
+    unansweredTaskCounts.add(node);
+    usedNodes.set(node);
+    return task;
+  }
+
+  /** Records that {@code task} has ended in any way. */
+  void recordReply(Task task) {
+    unansweredTaskCounts.remove(task.node);
+  }
+
+  /**
+   * Accepts the rows of {@code task}, unless another task has finished its piece since it started.
+   * Returns the other tasks of the piece, whose results are ignored from now on.
+   */
+  List<Task> recordResult(Task task, TaskResult result, long nowNanos) {
+    PieceState state = pieces.get(task.pieceIndex);
+    List<Task> otherTasks = new ArrayList<>(state.awaitedTasks);
+    otherTasks.addAll(state.abandonedTasks);
+    if (!otherTasks.remove(task)) {
+      return List.of();
+    }
+    if (state.awaitedTasks.isEmpty()) {
+      state.queue.waitingPieces.remove(state);
+    }
+    for (Task awaited : List.copyOf(state.awaitedTasks)) {
+      lateNodes.set(awaited.node, lateNodes.get(awaited.node) || awaited.index < task.index);
+      stopAwaiting(awaited);
+    }
+    state.abandonedTasks.clear();
+    elapsedNanos = nowNanos - startNanos;
+    state.output = new Output(task, result, elapsedNanos);
+    openPieceCount--;
+    long usualNanos = (long) ((nowNanos - task.startNanos) / state.piece.size());
+    times.addTime(usualNanos);
+    state.queue.times.addTime(usualNanos);
+    finishedTaskCounts.add(task.node);
+    return List.copyOf(otherTasks);
+  }
+
+  private void stopAwaiting(Task task) {
+    awaitedTasks.remove(task);
+    awaitedTaskCounts.remove(task.node);
+    pieces.get(task.pieceIndex).awaitedTasks.remove(task);
   }
 
   /**
    * Returns whether the stage can finish without {@code task}, and changes nothing otherwise. A
-   * partition survives one failed task, if another node can repeat it.
+   * piece survives one failed task, if another node can repeat it.
    */
   boolean recordFailure(Task task) {
     if (!isAwaited(task)) {
       return true;
     }
-    Partition partition = partitions.get(task.partition);
-    long failedCount = 1 + openPartitions.stream().filter(open -> open.hasFailed).count();
-    BitSet failedNodes = new BitSet();
-    failedNodes.set(task.node);
+    PieceState state = pieces.get(task.pieceIndex);
+    BitSet nodes = (BitSet) failedNodes.clone();
+    nodes.set(task.node);
     // With more failures, a new attempt on the remaining nodes divides the work better.
-    if (partition.hasFailed
-        || !canFinishWithout(failedNodes)
-        || ((failedCount > 1 || partition.replicas.isEmpty())
-            && 2 * failedCount >= partitions.size())) {
+    if (state.hasFailed
+        || !canFinishWithout(nodes)
+        || ((nodes.cardinality() > 1 || state.queue.replicas.isEmpty())
+            && 2 * nodes.cardinality() >= usedNodes.cardinality())) {
       return false;
     }
-    partition.hasFailed = true;
-    avoidedNodes.set(task.node);
+    state.hasFailed = true;
+    failedNodes.set(task.node);
     abandonTask(task);
     return true;
   }
 
   /**
-   * Returns whether a node is left for each partition that is open or has rows on {@code
-   * excludedNodes}. Backups run only on replicas and on nodes that have had a task of this stage.
+   * Returns whether a node is left for each piece that is open or has rows on {@code
+   * excludedNodes}. A piece runs only on its own nodes and on those that have had a task.
    */
   boolean canFinishWithout(BitSet excludedNodes) {
-    IntPredicate isUsable = node -> !avoidedNodes.get(node) && !excludedNodes.get(node);
-    return tasks.stream().mapToInt(Task::node).anyMatch(isUsable)
-        || partitions.stream()
-            .filter(partition ->
-                openPartitions.contains(partition)
-                    || findHolders(partition.outputs).intersects(excludedNodes))
-            .allMatch(partition -> partition.replicas.stream().anyMatch(isUsable));
+    IntPredicate isUsable = node -> !failedNodes.get(node) && !excludedNodes.get(node);
+    return usedNodes.stream().anyMatch(isUsable)
+        || pieces.stream()
+            .filter(state -> state.output == null || isHeldBy(state.output, excludedNodes))
+            .allMatch(state ->
+                IntStream.concat(state.queue.owners.stream(), state.queue.replicas.stream())
+                    .anyMatch(isUsable));
   }
 
   /** Repeats {@code task} through no fault of its node. */
   void abandonTask(Task task) {
-    groupsByTask.get(task.index).isAbandoned = true;
+    if (isAwaited(task)) {
+      PieceState state = pieces.get(task.pieceIndex);
+      stopAwaiting(task);
+      state.abandonedTasks.add(task);
+      if (state.awaitedTasks.isEmpty()) {
+        state.queue.waitingPieces.add(state);
+      }
+    }
   }
 
   /** Repeats the running tasks, because they may be waiting for rows that are lost. */
   void abandonRunningTasks() {
-    openPartitions.forEach(Partition::abandonGroups);
+    listAwaitedTasks().forEach(this::abandonTask);
   }
 
-  /** Computes the partitions again of which one of {@code lostNodes} holds rows. */
+  /** Computes the pieces again of which one of {@code lostNodes} holds the rows. */
   void discardOutputs(BitSet lostNodes) {
-    avoidedNodes.or(lostNodes);
-    for (Partition partition : partitions) {
-      partition
-          .streamAwaitedGroups()
-          .filter(group -> findHolders(group.outputs).intersects(lostNodes))
-          .forEach(group -> group.isAbandoned = true);
-      partition.groups.removeIf(group -> findHolders(group.outputs).intersects(lostNodes));
-      if (findHolders(partition.outputs).intersects(lostNodes)) {
-        partition.outputs = List.of();
-        openPartitions.add(partition);
+    failedNodes.or(lostNodes);
+    for (PieceState state : pieces) {
+      if (state.output != null && isHeldBy(state.output, lostNodes)) {
+        state.output = null;
+        openPieceCount++;
+        state.queue.waitingPieces.add(state);
       }
     }
   }
 
-  /** Returns the nodes from which rows of {@code outputs} must be pulled. */
-  static BitSet findHolders(List<Output> outputs) {
-    BitSet nodes = new BitSet();
-    outputs.stream()
-        .filter(output -> !output.result.isInline())
-        .forEach(output -> nodes.set(output.task.node));
-    return nodes;
+  private static boolean isHeldBy(Output output, BitSet nodes) {
+    return !output.result.isInline() && nodes.get(output.task.node);
   }
 
-  /** Returns the tasks that should start now, for partitions that are late or have no task. */
-  List<Task> createBackups(long nowNanos) {
-    boolean allowsLateBackups =
-        partitions.size() - openPartitions.size() >= MIN_FINISHED_FRACTION * partitions.size();
-    long medianNanos = allowsLateBackups ? computeMedianNanos(_ -> true) : 0;
-    List<Partition> duePartitions =
-        openPartitions.stream()
-            .filter(partition ->
-                !hasAwaitedTask(partition)
-                    || (allowsLateBackups && isLate(partition, medianNanos, nowNanos)))
-            .toList();
-    if (duePartitions.isEmpty()) {
-      return List.of();
-    }
-    BitSet busyNodes = new BitSet();
-    streamAwaitedTasks().forEach(task -> busyNodes.set(task.node));
-    Multiset<BitSet> competitorCounts =
-        HashMultiset.create(Lists.transform(duePartitions, due -> due.replicas));
-    List<Task> backups = new ArrayList<>();
-    for (Partition partition : duePartitions) {
-      List<Integer> nodes = listBackupNodes(partition, busyNodes);
-      int nodeCount = Math.ceilDiv(nodes.size(), competitorCounts.remove(partition.replicas, 1));
-      if (nodeCount > 0) {
-        List<Task> started = startGroup(partition, nodes.subList(0, nodeCount), nowNanos);
-        started.forEach(task -> busyNodes.set(task.node));
-        backups.addAll(started);
-      }
-    }
-    return List.copyOf(backups);
+  /** Returns the nodes from which rows of the stage must be pulled. */
+  BitSet findHolders() {
+    return BitSets.collect(
+        streamOutputs()
+            .filter(output -> !output.result.isInline())
+            .mapToInt(output -> output.task.node));
   }
 
-  /** Only the replicas of the same keys have tasks of equal size, and most others may be empty. */
-  private boolean isLate(Partition partition, long medianNanos, long nowNanos) {
-    List<TaskGroup> groups = partition.streamAwaitedGroups().toList();
-    if (groups.size() > 1 || partition.hasFailed) {
-      return false;
-    }
-    long usualNanos = Math.max(medianNanos, computeMedianNanos(partition.replicas::get));
-    return nowNanos - groups.getFirst().startNanos
-        > (Math.min(partition.slices.size(), partition.replicas.cardinality() - 1)
-                >= MIN_FAST_BACKUP_COUNT
-            ? LATE_FACTOR * usualNanos + MIN_DELAY_NANOS
-            : SLOW_BACKUP_LATE_FACTOR * usualNanos + MIN_SLOW_BACKUP_DELAY_NANOS);
-  }
-
-  private long computeMedianNanos(IntPredicate isCounted) {
-    List<Long> nanos =
-        Maps.filterKeys(elapsedNanosByNode, isCounted::test).values().stream().toList();
-    return nanos.isEmpty() ? 0 : nanos.get(nanos.size() / 2);
-  }
-
-  /** A task goes to a node that must read remotely only if no replica can take it. */
-  private List<Integer> listBackupNodes(Partition partition, BitSet busyNodes) {
-    int originalNode = tasks.get(partition.index).node;
-    List<Integer> idleNodes =
-        Streams.concat(
-                Stream.of(originalNode),
-                elapsedNanosByNode.keySet().stream(),
-                partition.replicas.stream().boxed())
-            .distinct()
-            .filter(node -> !busyNodes.get(node) && !avoidedNodes.get(node))
-            .toList();
-    List<Integer> replicas =
-        idleNodes.stream()
-            .filter(node -> node == originalNode || partition.replicas.get(node))
-            .toList();
-    return !replicas.isEmpty()
-            || hasAwaitedTask(partition)
-            || partition.replicas.intersects(busyNodes)
-        ? replicas
-        : idleNodes.stream().limit(1).toList();
-  }
-
-  private static boolean hasAwaitedTask(Partition partition) {
-    return partition.streamAwaitedGroups().findAny().isPresent();
-  }
-
-  /** Returns whether some partition is unfinished, but no task is running. */
+  /** Returns whether some piece is unfinished, but no task is running. */
   boolean isBlocked() {
-    return !isFinished() && openPartitions.stream().noneMatch(StageTasks::hasAwaitedTask);
+    return !isFinished() && awaitedTasks.isEmpty();
   }
 
-  /** Returns the running tasks that are expected to finish an open partition. */
-  Stream<Task> streamAwaitedTasks() {
-    return openPartitions.stream()
-        .flatMap(Partition::streamAwaitedGroups)
-        .flatMap(group -> group.runningTasks.stream());
+  /** Returns the running tasks that are expected to finish a piece. */
+  List<Task> listAwaitedTasks() {
+    return List.copyOf(awaitedTasks);
   }
 
   boolean isAwaited(Task task) {
-    return !groupsByTask.get(task.index).isAbandoned;
+    return awaitedTasks.contains(task);
   }
 
-  boolean isOriginal(Task task) {
-    return task.index < partitions.size();
+  Piece getPiece(Task task) {
+    return pieces.get(task.pieceIndex).piece;
+  }
+
+  /** Returns the task that first ran the piece of {@code task}, which may be itself. */
+  Task getFirstTask(Task task) {
+    return requireNonNull(pieces.get(task.pieceIndex).firstTask);
   }
 
   boolean isFinished() {
-    return openPartitions.isEmpty();
+    return openPieceCount == 0;
   }
 
-  List<Output> getOutputs() {
-    return partitions.stream().flatMap(partition -> partition.outputs.stream()).toList();
+  /** Returns the output of each finished piece. */
+  Stream<Output> streamOutputs() {
+    return pieces.stream().flatMap(state -> Stream.ofNullable(state.output));
   }
 
-  /** Returns the original tasks that failed, lost their rows, or whose backups finished first. */
-  List<Task> getReplacedTasks() {
-    return tasks.stream()
-        .limit(partitions.size())
-        .filter(task -> avoidedNodes.get(task.node))
-        .toList();
+  /** Returns the nodes that have failed a task, lost rows, or been overtaken. */
+  IntStream streamReplacedNodes() {
+    return usedNodes.stream().filter(node -> failedNodes.get(node) || lateNodes.get(node));
   }
 
-  int getPartitionCount() {
-    return partitions.size();
+  int getPieceCount() {
+    return pieces.size();
+  }
+
+  int getFinishedPieceCount() {
+    return pieces.size() - openPieceCount;
   }
 
   int getTaskCount() {
-    return tasks.size();
+    return taskCount;
+  }
+
+  /** Returns the number of nodes that have had a task. */
+  int getNodeCount() {
+    return usedNodes.cardinality();
   }
 
   long getElapsedNanos() {

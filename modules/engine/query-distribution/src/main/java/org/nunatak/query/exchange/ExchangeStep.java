@@ -2,6 +2,7 @@ package org.nunatak.query.exchange;
 
 import com.google.common.primitives.Ints;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
@@ -37,6 +38,10 @@ public final class ExchangeStep extends Step {
     return exchange;
   }
 
+  public boolean isBroadcast() {
+    return exchange instanceof Exchange.Broadcast;
+  }
+
   public RowFormat getFormat() {
     return format;
   }
@@ -46,9 +51,11 @@ public final class ExchangeStep extends Step {
     return producer;
   }
 
-  /** Supplies the rows of this step in {@code execution}, before it starts. */
-  public void setInput(Execution execution, StageInput input) {
-    execution.getSharedValues().getValue(this, StageInput.class, () -> input);
+  /**
+   * Supplies the rows of this step in {@code execution}, unless it shares them with an earlier one.
+   */
+  public void setInput(Execution execution, Supplier<StageInput> inputFactory) {
+    execution.getSharedValues().getValue(this, StageInput.class, inputFactory);
   }
 
   @Override

@@ -2,11 +2,9 @@ package org.nunatak.query.exchange;
 
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.SerialOperator;
 import org.nunatak.query.execution.Worker;
@@ -15,7 +13,7 @@ import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.StoreException;
 
-/** The rows that one node has produced in a stage, divided by the node that needs them. */
+/** The rows that one task produces, divided by the partitions of the next stage. */
 public final class StageOutput implements AutoCloseable {
   /** The values that one thread buffers for all destinations together. */
   private static final int BUFFERED_VALUE_COUNT = 1 << 18;
@@ -25,7 +23,8 @@ public final class StageOutput implements AutoCloseable {
   private final RowFormat format;
   private final Exchange exchange;
   private final Routing routing;
-  private final List<BlockBuffer> buffers;
+  private final BlockBuffer buffer;
+  private final int destinationCount;
   private final int blockRowCount;
   private final AtomicLong missingRowCount;
   private final Queue<Writer> writers = new ConcurrentLinkedQueue<>();
@@ -40,21 +39,18 @@ public final class StageOutput implements AutoCloseable {
     this.format = format;
     this.exchange = exchange;
     this.routing = routing;
-    this.buffers =
-        Stream.generate(() -> new BlockBuffer(memory))
-            .limit(routing.getDestinationLimit())
-            .toList();
+    this.buffer = new BlockBuffer(memory);
+    this.destinationCount = routing.getDestinationLimit();
     this.blockRowCount =
         Math.clamp(
-            BUFFERED_VALUE_COUNT / buffers.size() / Math.max(1, format.slots().length),
+            BUFFERED_VALUE_COUNT / routing.countDestinations() / Math.max(1, format.slots().length),
             Math.min(MIN_BLOCK_ROW_COUNT, Batch.getRowLimit(format.slots().length) / 2),
             Batch.MAX_ROW_COUNT / 2);
     this.missingRowCount = new AtomicLong(rowLimit);
   }
 
-  /** Returns the buffer of each destination. */
-  public List<BlockBuffer> getBuffers() {
-    return buffers;
+  public BlockBuffer getBuffer() {
+    return buffer;
   }
 
   /** Returns the terminal of one thread. */
@@ -67,7 +63,7 @@ public final class StageOutput implements AutoCloseable {
   /** Writes the rows that the terminals hold, after their threads have finished. */
   public void flushWriters() {
     for (Writer writer = writers.poll(); writer != null; writer = writers.poll()) {
-      for (int destination = 0; destination < buffers.size(); destination++) {
+      for (int destination = 0; destination < destinationCount; destination++) {
         writer.flushRows(destination);
       }
     }
@@ -75,16 +71,16 @@ public final class StageOutput implements AutoCloseable {
 
   @Override
   public void close() {
-    buffers.forEach(BlockBuffer::close);
+    buffer.close();
   }
 
   private final class Writer implements SerialOperator {
     private final Worker worker;
     private final BlockCodec codec;
     private final BlockSorter sorter = new BlockSorter();
-    private final long[][][] pendingColumns = new long[buffers.size()][format.slots().length][];
-    private final int[] pendingCounts = new int[buffers.size()];
-    private final int[] batchCounts = new int[buffers.size()];
+    private final long[][][] pendingColumns = new long[destinationCount][format.slots().length][];
+    private final int[] pendingCounts = new int[destinationCount];
+    private final int[] batchCounts = new int[destinationCount];
     private int[] destinations = Buffers.NO_INTS;
     private int[] positions = Buffers.NO_INTS;
     private long columnBytes;
@@ -198,7 +194,7 @@ public final class StageOutput implements AutoCloseable {
         return;
       }
       reserveBuffers();
-      buffers.get(destination).appendBlocks(block, 0, BlockCodec.getWordCount(block[0]));
+      buffer.appendBlocks(block, BlockCodec.getWordCount(block[0]));
     }
   }
 }

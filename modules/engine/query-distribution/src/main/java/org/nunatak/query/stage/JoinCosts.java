@@ -50,6 +50,11 @@ record JoinCosts(
   /** The processed rows that take as long as a further stage. */
   static final double ROWS_PER_STAGE = STAGE_COST / ROW_COST;
 
+  /** Creating the operators and buffers of a task, and waking its threads. */
+  private static final double TASK_COST = 2e6;
+
+  private static final double MAX_PIECE_OVERHEAD = 0.2;
+
   private static final double MAX_INLINE_VALUE_COUNT = 300_000;
 
   /** Per statement of any predicate, in a scan by subject. */
@@ -191,6 +196,29 @@ record JoinCosts(
         0.5 + senderCounts.length + 2 * Arrays.stream(senderCounts).sum() / shape.nodeCount();
     return Math.clamp(
         Math.ceil(Math.sqrt(work.dividedNanos() / (CALL_COST * callCount))), 1, shape.nodeCount());
+  }
+
+  /**
+   * Returns the number of pieces whose fixed costs are a small part of {@code work}. The
+   * coordinator handles their calls one after another, so a call costs the time of all nodes.
+   *
+   * @param pieceNanos the work that the steps add for each piece
+   */
+  static double countPieces(
+      Work work, double nodeCount, double pieceNanos, List<PulledInput> inputs) {
+    double callCount =
+        nodeCount
+            + inputs.stream()
+                .filter(input -> !input.isBroadcast)
+                .mapToDouble(PulledInput::senderCount)
+                .sum();
+    double fixedNanos = TASK_COST + CALL_COST * callCount + pieceNanos;
+    return Math.max(1, MAX_PIECE_OVERHEAD * nodeCount * work.estimateTime(nodeCount) / fixedNanos);
+  }
+
+  /** Returns the work of creating, sending and merging {@code rowCount} partial results. */
+  static double estimatePartialRows(double rowCount, int slotCount) {
+    return 2 * rowCount * (Costs.HASH_BUILD + slotCount * TRANSFER_COST);
   }
 
   /** Any range may have a subject of a pattern, so a scan by subject asks every replica group. */

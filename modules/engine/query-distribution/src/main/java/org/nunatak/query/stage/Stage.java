@@ -1,8 +1,10 @@
 package org.nunatak.query.stage;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
@@ -10,6 +12,7 @@ import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.operator.FilterStep;
+import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.LookupStep;
 import org.nunatak.query.table.Batch;
 
@@ -40,7 +43,7 @@ public record Stage(
     StageEstimate estimate) {
 
   /**
-   * A scan of which each node runs a part.
+   * A scan of which each task runs a part.
    *
    * @param position the position of the pattern by whose values the parts are divided, or {@link
    *     AccessPath#NO_POSITION} if they are intervals of the keys that the step reads by itself
@@ -54,6 +57,26 @@ public record Stage(
   /** Returns the source, if there is one, and then the table inputs. */
   public List<ExchangeStep> listInputs() {
     return Stream.concat(Stream.ofNullable(source), tableInputs.stream()).toList();
+  }
+
+  /** Returns the estimated rows of the source, or of all branches of a union. */
+  public double estimateSourceRowCount() {
+    return listInputs().stream()
+        .filter(input -> input.equals(source) || input.getExchange() instanceof Exchange.Local)
+        .mapToDouble(Step::getEstimatedRowCount)
+        .sum();
+  }
+
+  /** Returns the hash joins whose tables differ between the pieces of the stage. */
+  public Set<Step> findDividedJoins() {
+    Set<Step> dividedSteps = new HashSet<>();
+    scans.forEach(scan -> dividedSteps.add(replacements.getOrDefault(scan.step(), scan.step())));
+    tableInputs.stream().filter(input -> !input.isBroadcast()).forEach(dividedSteps::add);
+    return listSteps().stream()
+        .filter(step ->
+            step instanceof HashJoinStep
+                && Steps.streamSteps(step, replacements).anyMatch(dividedSteps::contains))
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether the stage runs on one node, even if its input is empty. */

@@ -39,6 +39,8 @@ final class StageBuilder {
   /** After an overrun, the input rows that each join is assumed to have at least. */
   private static final double OVERRUN_ROW_COUNT = 300_000;
 
+  private static final double UNKNOWN_PIECES_PER_NODE = 2;
+
   private final QueryTraits traits;
   private final JoinCosts costs;
   private final Map<Step, Double> measuredRowCounts;
@@ -59,6 +61,9 @@ final class StageBuilder {
 
   /** The factor by which measurements of earlier steps correct the plan's estimates. */
   private double correction = 1;
+
+  /** The work that a partial grouping or sort adds for each further piece. */
+  private double pieceNanos;
 
   private double localNodeCount;
   private boolean needsWholeKeys;
@@ -327,6 +332,10 @@ final class StageBuilder {
       double newRowCount) {
     operations.add(List.of(modifier, phase));
     addWork(new Work(rowCount * Costs.HASH_PROBE + newRowCount * Costs.HASH_BUILD, 0));
+    if (phase == GroupPhase.PARTIAL && newRowCount < rowCount) {
+      pieceNanos +=
+          JoinCosts.estimatePartialRows(newRowCount / costs.countNodes(this), slots.length);
+    }
     outputStep = null;
     Step step = Steps.finishStep(factory.apply(createSegment()), SlotSet.of(slots));
     step.setEstimatedRowCount(newRowCount);
@@ -495,6 +504,7 @@ final class StageBuilder {
           new JoinCosts.PulledInput(nodeCount, valueCount, exchange instanceof Exchange.Broadcast));
     }
     needsWholeKeys = false;
+    pieceNanos = 0;
     source = output;
     partitioning = exchange;
     scans.clear();
@@ -529,11 +539,13 @@ final class StageBuilder {
   private StageEstimate estimateStage(double nodeCount, double sentValueCount) {
     boolean startsBySubject = source == null && partitioning != null;
     double taskCount = startsBySubject ? costs.countSubjectScanTasks(nodeCount) : nodeCount;
+    boolean isUnknown = costs.shape().isForced() || hasUnexplainedOverrun();
     return new StageEstimate(
-        costs.shape().isForced() || hasUnexplainedOverrun()
-            ? Double.MAX_VALUE
-            : work.dividedNanos() / JoinCosts.ROW_COST,
+        isUnknown ? Double.MAX_VALUE : work.dividedNanos() / JoinCosts.ROW_COST,
         (int) countHashNodes(),
+        isUnknown
+            ? UNKNOWN_PIECES_PER_NODE * costs.shape().nodeCount()
+            : JoinCosts.countPieces(work, nodeCount, pieceNanos, pulledInputs),
         costs.estimateStage(work, nodeCount, taskCount, pulledInputs)
             + costs.estimateTraffic(sentValueCount),
         outputStep);

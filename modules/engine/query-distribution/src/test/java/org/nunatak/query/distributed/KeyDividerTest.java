@@ -14,11 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.storage.key.Key;
 
 class KeyDividerTest {
-  private static final int[] BUCKETS = {5, 5, 5, 2};
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3, 1000})
-  void everyKeyGoesToOneOfItsHolders(int sampleCount) {
+  void everyKeyGoesToAPartitionOfItsHolders(int sampleCount) {
     NavigableMap<Key, BitSet> holdersByStart =
         new TreeMap<>(
             Map.of(
@@ -30,29 +29,27 @@ class KeyDividerTest {
                 createNodes(0b0011)));
     List<Key> samples = LongStream.range(0, sampleCount).mapToObj(i -> createKey(i / 3)).toList();
 
-    NavigableMap<Key, Integer> nodesByStart =
-        KeyDivider.divideKeys(
-            holdersByStart,
-            samples,
-            (holders, keys) -> new KeyDivider.Sharing(keys, holders.stream().toArray()));
+    NavigableMap<Key, Integer> partitionsByStart =
+        new KeyDivider(holdersByStart, samples).divideKeys(holders -> holders.stream().toArray());
 
     for (long value = 0; value < 400; value++) {
       Key key = createKey(value);
       assertThat(holdersByStart.floorEntry(key).getValue().stream())
-          .contains(nodesByStart.floorEntry(key).getValue());
+          .contains(partitionsByStart.floorEntry(key).getValue());
     }
   }
 
   @Test
-  void sharesFollowTheBucketCountsButNotTheirOrder() {
-    NavigableMap<Key, Integer> cuts = divideEvenSamples(BUCKETS);
+  void partitionsOfOneSetOfHoldersHaveEqualNumbersOfSamples() {
+    KeyDivider divider =
+        new KeyDivider(
+            new TreeMap<>(Map.of(Key.MIN, createNodes(0b011), createKey(300), createNodes(0b110))),
+            LongStream.range(0, 400).mapToObj(KeyDividerTest::createKey).toList());
 
-    assertThat(
-            cuts.keySet().stream()
-                .filter(start -> cuts.get(start) == 2)
-                .map(start -> cuts.higherKey(start).first() - start.first()))
-        .containsExactly(100L, 100L, 100L, 100L);
-    assertThat(divideEvenSamples(new int[] {2, 5, 5, 5})).isEqualTo(cuts);
+    assertThat(divider.computeShares())
+        .isEqualTo(Map.of(createNodes(0b011), 0.75, createNodes(0b110), 0.25));
+    assertThat(divider.divideKeys(holders -> holders.get(0) ? new int[] {0, 1, 2} : new int[] {3}))
+        .isEqualTo(Map.of(Key.MIN, 0, createKey(100), 1, createKey(200), 2, createKey(300), 3));
   }
 
   @Test
@@ -67,28 +64,6 @@ class KeyDividerTest {
     assertThat(ScanSamples.addNearbyValues(List.of(401L, 402L, 403L), rangeSamples))
         .containsExactly(401L, 402L, 403L);
     assertThat(ScanSamples.addNearbyValues(List.of(), rangeSamples)).isEqualTo(rangeSamples);
-  }
-
-  @Test
-  void nodeInTwoSetsOfHoldersGetsNoMoreThanTheOthers() {
-    List<Key> samples = LongStream.range(0, 3000).mapToObj(KeyDividerTest::createKey).toList();
-
-    NavigableMap<Key, Integer> nodesByStart =
-        KeyDivider.divideKeys(
-            new TreeMap<>(Map.of(Key.MIN, createNodes(0b011), createKey(1500), createNodes(0b110))),
-            samples,
-            (holders, keys) -> new KeyDivider.Sharing(keys, holders.stream().toArray()));
-
-    assertThat(samples)
-        .filteredOn(key -> nodesByStart.floorEntry(key).getValue() == 1)
-        .hasSizeBetween(980, 1020);
-  }
-
-  private static NavigableMap<Key, Integer> divideEvenSamples(int[] buckets) {
-    return KeyDivider.divideKeys(
-        new TreeMap<>(Map.of(Key.MIN, createNodes(0b100100))),
-        LongStream.range(0, 1600).mapToObj(KeyDividerTest::createKey).toList(),
-        (_, keys) -> new KeyDivider.Sharing(keys, buckets));
   }
 
   private static Key createKey(long value) {

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.nunatak.protocol.Futures;
@@ -49,6 +51,8 @@ final class ModelSession implements SessionTable.Session {
   private final Duration timePerRow;
   private final boolean allowsInlineOutput;
   private final Map<TaskId, List<long[]>> outputsByTask = new HashMap<>();
+  private final Set<TaskId> cancelledTasks = new HashSet<>();
+  private long idleNanos;
   private boolean isClosed;
 
   ModelSession(
@@ -57,6 +61,15 @@ final class ModelSession implements SessionTable.Session {
     this.loop = loop;
     this.timePerRow = timePerRow;
     this.allowsInlineOutput = allowsInlineOutput;
+  }
+
+  /**
+   * A cancelled task loses its rows, or returns none of them, so accepting its result is an error.
+   */
+  @Override
+  public void cancelTask(TaskId taskId) {
+    cancelledTasks.add(taskId);
+    outputsByTask.remove(taskId);
   }
 
   /** Returns the slice whose only row is {@code value}. */
@@ -72,7 +85,8 @@ final class ModelSession implements SessionTable.Session {
       PageRequest request =
           new PageRequest(
               input.sessionId(),
-              source.taskId(),
+              source.stageId(),
+              source.taskIndexes(),
               input.destination(),
               input.destinationLimit(),
               0,
@@ -104,12 +118,20 @@ final class ModelSession implements SessionTable.Session {
             request.inputs().stream().map(input -> pullRows(transport, input)).toList())
         .thenApply(inputs -> Longs.concat(scanned, Longs.concat(inputs.toArray(long[][]::new))))
         .thenCompose(rows ->
-            Futures.delay(loop, timePerRow.multipliedBy(isRelay(request) ? 1 : rows.length))
-                .thenApply(_ -> publishRows(request, rows)))
+            Futures.delay(loop, reserveTime(isRelay(request) ? 1 : rows.length))
+                .thenApply(_ ->
+                    publishRows(
+                        request, cancelledTasks.contains(request.taskId()) ? new long[0] : rows)))
         .exceptionallyCompose(failure ->
             Throwables.getRootCause(failure) instanceof LostSourceException lost
                 ? CompletableFuture.completedFuture(TaskResult.fromLostSource(lost.source))
                 : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Returns the delay until the node has processed its earlier rows and {@code rowCount} more. */
+  private Duration reserveTime(int rowCount) {
+    idleNanos = Math.max(idleNanos, loop.getNanoTime()) + timePerRow.toNanos() * rowCount;
+    return Duration.ofNanos(idleNanos - loop.getNanoTime());
   }
 
   private static boolean isRelay(TaskRequest request) {
@@ -135,19 +157,20 @@ final class ModelSession implements SessionTable.Session {
   }
 
   static TaskResult createResult(long[] counts, List<long[]> inlineBlocks) {
-    return new TaskResult(
-        counts, counts, inlineBlocks, new long[0], 0, 0, 0, List.of(), null, null);
+    return new TaskResult(counts, counts, inlineBlocks, new long[0], 0, 0, List.of(), null, null);
   }
 
   @Override
   public long[] readPage(PageRequest request, int pageWordCount) {
-    List<long[]> parts = outputsByTask.get(request.taskId());
-    return parts == null
-        ? new long[0]
-        : Longs.concat(
-            parts
-                .subList(request.destination(), request.destinationLimit())
-                .toArray(long[][]::new));
+    List<long[]> pages = new ArrayList<>();
+    for (int taskIndex : request.taskIndexes()) {
+      List<long[]> parts = outputsByTask.get(new TaskId(request.stageId(), taskIndex));
+      if (parts == null) {
+        return new long[0];
+      }
+      pages.addAll(parts.subList(request.destination(), request.destinationLimit()));
+    }
+    return Longs.concat(pages.toArray(long[][]::new));
   }
 
   @Override

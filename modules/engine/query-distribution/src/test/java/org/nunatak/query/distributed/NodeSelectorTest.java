@@ -24,7 +24,7 @@ class NodeSelectorTest {
         new NodeSelector(new double[] {0, 0.3, 0.3}, KeyDividerTest.createNodes(0b110), 1);
 
     assertThat(selector.selectReplicas(REPLICAS, 1 << 30)).containsExactly(1, 2);
-    assertThat(selector.selectHashBuckets(3)).containsOnly(1, 2);
+    assertThat(selector.selectWorkers(3).stream()).containsOnly(1, 2);
     assertThat(selector.selectReplicas(KeyDividerTest.createNodes(1), 1 << 30)).containsExactly(0);
   }
 
@@ -49,27 +49,23 @@ class NodeSelectorTest {
 
     assertThat(oneWorker.selectReplicas(REPLICAS, 1 << 21)).containsExactly(0);
     assertThat(oneWorker.selectReplicas(REPLICAS, 1 << 26)).containsExactly(0, 1, 2);
+    assertThat(oneWorker.selectHelpers(REPLICAS).stream()).containsExactly(0, 1, 2);
+    assertThat(twoWorkers.selectHelpers(REPLICAS).stream()).containsExactly(0, 1);
     assertThat(twoWorkers.selectReplicas(REPLICAS, 1 << 26)).containsExactly(0, 1);
   }
 
   @ParameterizedTest
   @CsvSource({"1, 1", "10, 10", "48, 47"})
-  void hashBucketsOmitSlowNode(int nodeCount, int expectedCount) {
+  void workersOmitSlowNode(int nodeCount, int expectedCount) {
     double[] weights = new double[48];
     Arrays.fill(weights, 1);
     weights[45] = 0.3;
     NodeSelector selector =
         new NodeSelector(weights, KeyDividerTest.createNodes((1L << 48) - 1), 44);
 
-    assertThat(Arrays.stream(selector.selectHashBuckets(nodeCount)).distinct())
+    assertThat(selector.selectWorkers(nodeCount).stream())
         .hasSize(expectedCount)
         .doesNotContain(45);
-  }
-
-  @Test
-  void onlyAClearlySlowerNodeGetsASmallerShare() {
-    assertThat(NodeSelector.roundShares(createSelector(1.4, 0.6, 0.8).selectHashBuckets(3)))
-        .containsExactly(0, 0, 0, 1, 1, 2, 2, 2);
   }
 
   private static NodeSelector createSelector(double... weights) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,12 +32,12 @@ class RelayGridTest {
     StageRun producer = createRun(nodeCount, exchange, List.of());
     long[] counts = new long[isBroadcast ? 1 : nodeCount];
     Arrays.fill(counts, rowCount);
-    producer.createTasks(new BitSet(), 0).forEach(task -> finishTask(producer, task, counts));
+    startTasks(producer).forEach(task -> finishTask(producer, task, counts));
     StageRun consumer = createRun(nodeCount, new Exchange.Gather(), List.of(producer));
     StageRun relay = consumer.chooseSupplier(producer, 2);
     assertThat(relay != null).isEqualTo(isRelayExpected);
     int sourceCount = relay == null ? 0 : runRelay(relay);
-    for (StageTasks.Task task : consumer.createTasks(new BitSet(), 0)) {
+    for (StageTasks.Task task : startTasks(consumer)) {
       TaskInput input = createInput(consumer, task);
       assertThat(input.rowCount()).isEqualTo(nodeCount * rowCount);
       sourceCount += input.sources().size();
@@ -47,7 +48,7 @@ class RelayGridTest {
   /** Returns the number of sources of all tasks. */
   private static int runRelay(StageRun relay) {
     int sourceCount = 0;
-    for (StageTasks.Task task : relay.createTasks(new BitSet(), 0)) {
+    for (StageTasks.Task task : startTasks(relay)) {
       TaskInput input = createInput(relay, task);
       long[] counts = new long[input.destinationLimit()];
       int start = input.destination();
@@ -56,6 +57,13 @@ class RelayGridTest {
       sourceCount += input.sources().size();
     }
     return sourceCount;
+  }
+
+  private static List<StageTasks.Task> startTasks(StageRun run) {
+    run.startStage(new BitSet(), 0);
+    List<StageTasks.Task> tasks = run.getTasks().createTasks(0);
+    assertThat(tasks).hasSize(run.getTasks().getPieceCount());
+    return tasks;
   }
 
   private static TaskInput createInput(StageRun run, StageTasks.Task task) {
@@ -71,17 +79,18 @@ class RelayGridTest {
         new StagePlacement(
             new StageKey(List.of(output)),
             List.of(),
-            false,
-            StagePlacement.DIVIDED,
+            StagePlacement.Division.BY_KEYS,
             IntStream.range(0, nodeCount)
-                .mapToObj(node -> List.of(ModelSession.createSlice(node)))
+                .mapToObj(node ->
+                    Partition.placeOnNode(node, new BitSet())
+                        .replaceKeys(ModelSession.createSlice(node)))
                 .toList(),
-            IntStream.range(0, nodeCount).mapToObj(_ -> new BitSet()).toList(),
             output,
-            Routing.fromNodes(IntStream.range(0, nodeCount).toArray()),
+            Routing.fromPartitions(IntStream.range(0, nodeCount).toArray()),
             true,
             1,
-            false);
+            1,
+            Set.of());
     return new StageRun(
         inputs.size(), StageSimulationTest.FRAGMENT, inputs.size(), placement, inputs);
   }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.query.distributed.StageMessages.PageRequest;
+import org.nunatak.query.distributed.StageMessages.TaskId;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.rpc.Transport;
@@ -32,6 +33,9 @@ class SessionTableTest {
     }
 
     @Override
+    public void cancelTask(TaskId taskId) {}
+
+    @Override
     public long[] readPage(PageRequest request, int pageWordCount) {
       return new long[0];
     }
@@ -51,11 +55,12 @@ class SessionTableTest {
     ManualSession session = new ManualSession();
     SessionTable table =
         new SessionTable(transport, () -> 1, _ -> 0, simulation::getNanoTime, _ -> session);
-    TaskRequest request = StageSessionTest.createRequest(new Lineage.Point(1, 1, 0), 1);
+    // The request of the second task arrives twice.
     List<CompletableFuture<TaskResult>> replies =
-        Stream.generate(
-                () -> transport.call(node.createPeer(1), StageMessages.RUN_TASK, request, TIMEOUT))
-            .limit(2)
+        Stream.of(0, 1, 1)
+            .map(index -> StageSessionTest.createRequest(new Lineage.Point(1, 1, 0), 1, index))
+            .map(request ->
+                transport.call(node.createPeer(1), StageMessages.RUN_TASK, request, TIMEOUT))
             .toList();
     simulation.runFor(Duration.ofSeconds(1));
     TaskResult result =
@@ -64,7 +69,6 @@ class SessionTableTest {
             new long[1],
             List.of(new long[0]),
             new long[0],
-            0,
             0,
             0,
             List.of(),
@@ -77,6 +81,7 @@ class SessionTableTest {
 
     assertThat(session.isClosed).isTrue();
     assertThat(table.getSessionCount()).isZero();
-    assertThat(simulation.await(Futures.collect(replies))).hasSize(2);
+    assertThat(simulation.await(Futures.collect(replies))).hasSize(3);
+    assertThat(session.results).hasSize(2);
   }
 }

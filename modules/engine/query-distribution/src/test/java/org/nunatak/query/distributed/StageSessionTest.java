@@ -149,7 +149,11 @@ class StageSessionTest {
         (_, _) -> fail("the task has started to read terms"));
   }
 
-  static TaskRequest createRequest(Lineage.Point senderPoint, long snapshot) {
+  private static TaskRequest createRequest(Lineage.Point senderPoint, long snapshot) {
+    return createRequest(senderPoint, snapshot, 0);
+  }
+
+  static TaskRequest createRequest(Lineage.Point senderPoint, long snapshot, int taskIndex) {
     SessionContext context =
         new SessionContext(
             1,
@@ -165,17 +169,18 @@ class StageSessionTest {
             Map.of(),
             false,
             false);
-    Routing routing = Routing.fromNodes(0);
+    Routing routing = Routing.fromPartitions(0);
     return new TaskRequest(
         context,
         new FragmentId(new FragmentSpec(0, List.of()), 0),
         0,
-        new TaskId(0, 0),
+        new TaskId(0, taskIndex),
         List.of(),
         List.of(),
         routing,
         routing,
         0,
+        List.of(),
         List.of(),
         true,
         TIMEOUT);

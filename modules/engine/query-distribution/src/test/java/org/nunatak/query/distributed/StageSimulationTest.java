@@ -6,9 +6,11 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
@@ -26,6 +28,7 @@ import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
+import org.nunatak.query.distributed.StagePlacement.Division;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.stage.FragmentSpec;
@@ -51,7 +54,7 @@ class StageSimulationTest {
   private static final Duration TICK = Duration.ofMillis(4);
 
   static final FragmentId FRAGMENT = new FragmentId(new FragmentSpec(0, List.of()), 0);
-  static final Routing SPREAD = Routing.fromNodes(IntStream.range(0, NODE_COUNT).toArray());
+  static final Routing SPREAD = Routing.fromPartitions(IntStream.range(0, NODE_COUNT).toArray());
 
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
@@ -61,24 +64,30 @@ class StageSimulationTest {
   private Simulation simulation;
   private double inlineProbability = 1;
   private boolean forcesRelay;
+  private boolean forcesRepeats;
+  private int piecesPerNode = 1;
 
   @Test
   void oneStageTakesOneCallPerNode() {
     startCluster(1);
     Arrays.fill(slowdowns, 0);
     checkRows(simulation.await(startAttempt(placeStages(1, true))), 1);
-    assertThat(simulation.getNetwork().getMessageCounts()).containsOnlyKeys("query.runTask");
+    assertThat(simulation.getNetwork().getMessageCounts()).containsOnlyKeys("query.runPiece");
     assertThat(tables).allMatch(table -> table.getSessionCount() == 0);
   }
 
-  /** A healthy task takes 100 ms. */
+  /** A healthy node takes 100 ms for its share, and all nodes together need at least 115 ms. */
   @ParameterizedTest
-  @CsvSource({"true, 170, 185", "false, 500, 510"})
-  void backupsBoundTheDelayOfSlowNodes(boolean allowsBackups, long minMillis, long maxMillis) {
+  @CsvSource({"true, 4, 115, 185", "true, 1, 240, 260", "false, 4, 500, 520"})
+  void piecesBoundTheDelayOfSlowNodes(
+      boolean hasReplicas, int pieceCount, long minMillis, long maxMillis) {
     startCluster(2);
+    piecesPerNode = pieceCount;
     slowdowns[3] = 5;
     slowdowns[7] = 5;
-    checkRows(simulation.await(startAttempt(placeStages(1, allowsBackups))), 1);
+
+    checkRows(simulation.await(startAttempt(placeStages(1, hasReplicas))), 1);
+
     assertThat(simulation.getNanoTime() / 1_000_000).isBetween(minMillis, maxMillis);
   }
 
@@ -92,14 +101,14 @@ class StageSimulationTest {
 
   @ParameterizedTest
   @CsvSource({"1, true", "1, false", "2, true", "2, false"})
-  void attemptSurvivesAPauseOfAllOtherNodes(int scanCount, boolean allowsBackups) {
+  void attemptSurvivesAPauseOfAllOtherNodes(int scanCount, boolean hasReplicas) {
     startCluster(4);
     inlineProbability = 0;
     simulation.schedule(
         Duration.ofMillis(50),
         () -> nodes.stream().skip(1).forEach(node -> node.pause(Duration.ofMillis(1500))));
 
-    checkRows(simulation.await(startAttempt(placeStages(scanCount, allowsBackups))), scanCount);
+    checkRows(simulation.await(startAttempt(placeStages(scanCount, hasReplicas))), scanCount);
   }
 
   @Test
@@ -229,6 +238,8 @@ class StageSimulationTest {
       simulation.schedule(Duration.ofMillis(random.nextInt(400)), () -> injectFault(random));
     }
     int scanCount = random.nextInt(1, 3);
+    piecesPerNode = 1 << (seed % 3);
+    forcesRepeats = seed % 4 == 0;
     CompletableFuture<long[]> rows = startAttempt(placeStages(scanCount, random.nextInt(4) > 0));
     simulation.runFor(TIMEOUT.multipliedBy(3));
 
@@ -311,35 +322,51 @@ class StageSimulationTest {
   }
 
   /** Returns one scan that gathers, or two scans that a third stage combines. */
-  private List<StagePlacement> placeStages(int scanCount, boolean allowsBackups) {
+  private List<StagePlacement> placeStages(int scanCount, boolean hasReplicas) {
     return scanCount == 1
-        ? List.of(placeStage(List.of(), 0, new Exchange.Gather(), allowsBackups))
+        ? List.of(placeStage(List.of(), 0, new Exchange.Gather(), hasReplicas))
         : List.of(
-            placeStage(List.of(), 0, new Exchange.ByHash(0), allowsBackups),
-            placeStage(List.of(), SCANNED_ROW_COUNT, new Exchange.ByHash(0), allowsBackups),
-            placeStage(List.of(0, 1), 0, new Exchange.Gather(), allowsBackups));
+            placeStage(List.of(), 0, new Exchange.ByHash(0), hasReplicas),
+            placeStage(List.of(), SCANNED_ROW_COUNT, new Exchange.ByHash(0), hasReplicas),
+            placeStage(List.of(0, 1), 0, new Exchange.Gather(), hasReplicas));
   }
 
   private StagePlacement placeStage(
-      List<Integer> inputStages, int firstRow, Exchange output, boolean allowsBackups) {
-    List<ScanSlice> slices =
-        IntStream.range(firstRow, firstRow + SCANNED_ROW_COUNT)
-            .mapToObj(
-                row -> inputStages.isEmpty() ? ModelSession.createSlice(row) : ScanSlice.NO_SCANS)
-            .toList();
+      List<Integer> inputStages, int firstRow, Exchange output, boolean hasReplicas) {
+    BitSet replicas = KeyDividerTest.createNodes(hasReplicas ? (1L << NODE_COUNT) - 1 : 0);
+    int pieceCount = inputStages.isEmpty() ? piecesPerNode : 1;
+    List<Partition> partitions = new ArrayList<>();
+    for (List<ScanSlice> slices :
+        Lists.partition(
+            IntStream.range(firstRow, firstRow + SCANNED_ROW_COUNT)
+                .mapToObj(row ->
+                    inputStages.isEmpty() ? ModelSession.createSlice(row) : ScanSlice.NO_SCANS)
+                .toList(),
+            SLICES_PER_NODE / pieceCount)) {
+      BitSet owners =
+          hasReplicas
+              ? replicas
+              : KeyDividerTest.createNodes(1L << (partitions.size() / pieceCount));
+      partitions.add(new Partition(ScanSlice.mergeSlices(slices), owners, replicas));
+    }
+    Set<StageAdaptation> forcedAdaptations = EnumSet.noneOf(StageAdaptation.class);
+    if (forcesRelay) {
+      forcedAdaptations.add(StageAdaptation.RELAYED_INPUT);
+    }
+    if (forcesRepeats) {
+      forcedAdaptations.add(StageAdaptation.REPEATED_PIECE);
+    }
     return new StagePlacement(
         new StageKey(List.of(inputStages, firstRow, output)),
         inputStages,
-        !inputStages.isEmpty(),
-        StagePlacement.DIVIDED,
-        Lists.partition(slices, SLICES_PER_NODE),
-        Collections.nCopies(
-            NODE_COUNT, KeyDividerTest.createNodes(allowsBackups ? (1L << NODE_COUNT) - 1 : 0)),
+        inputStages.isEmpty() ? Division.BY_KEYS : Division.BY_SOURCE,
+        partitions,
         output,
-        output instanceof Exchange.Gather ? Routing.fromNodes(0) : SPREAD,
+        output instanceof Exchange.Gather ? Routing.fromPartitions(0) : SPREAD,
         true,
+        (double) SLICES_PER_NODE / piecesPerNode,
         1,
-        forcesRelay);
+        forcedAdaptations);
   }
 
   /** Returns {@code stage} with one task for all slices, whose only replica is {@code node}. */
@@ -347,16 +374,17 @@ class StageSimulationTest {
     return new StagePlacement(
         stage.key(),
         stage.inputStages(),
-        stage.hasSource(),
-        node,
-        Collections.nCopies(
-            NODE_COUNT, stage.slicesByNode().stream().flatMap(List::stream).toList()),
-        Collections.nCopies(NODE_COUNT, KeyDividerTest.createNodes(1L << node)),
+        Division.NONE,
+        List.of(
+            Partition.placeOnNode(node, KeyDividerTest.createNodes(1L << node))
+                .replaceKeys(
+                    ScanSlice.mergeSlices(Lists.transform(stage.partitions(), Partition::keys)))),
         stage.output(),
         stage.outputRouting(),
         stage.isRepeatable(),
+        stage.pieceRowCount(),
         stage.minSplitRowCount(),
-        stage.forcesRelay());
+        stage.forcedAdaptations());
   }
 
   private CompletableFuture<long[]> startAttempt(List<StagePlacement> stages) {

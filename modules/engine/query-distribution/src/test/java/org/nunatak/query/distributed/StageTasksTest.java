@@ -1,13 +1,12 @@
 package org.nunatak.query.distributed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,98 +18,128 @@ class StageTasksTest {
   private static final long MILLISECOND = 1_000_000;
   private static final TaskResult RESULT = ModelSession.createResult(new long[0], List.of());
 
-  private final List<Task> originals = new ArrayList<>();
+  @Test
+  void eachOwnerRunsTwoPiecesAndTheLastOnesWaitForAnIdleOwner() {
+    StageTasks tasks = createStage(8, 0b111, 0b111);
+    List<Task> first = tasks.createTasks(0);
+    assertThat(first).extracting(Task::node).containsExactly(0, 1, 2, 0, 1, 2);
+
+    finishTask(tasks, first.get(0), 10);
+    assertThat(tasks.createTasks(10 * MILLISECOND)).isEmpty();
+    finishTask(tasks, first.get(3), 11);
+    assertThat(tasks.createTasks(11 * MILLISECOND)).extracting(Task::node).containsExactly(0);
+  }
 
   @Test
-  void lateTaskIsDividedAmongTheFastestNodesOnce() {
-    StageTasks tasks = startStage(8, 7, true);
-    assertThat(tasks.createBackups(140 * MILLISECOND)).isEmpty();
+  void anIdleReplicaTakesOverAWaitingPieceOfALongStage() {
+    StageTasks tasks = createStage(4, 0b001, 0b011);
+    assertThat(tasks.createTasks(0)).extracting(Task::node).containsExactly(0, 0);
 
-    List<Task> backups = tasks.createBackups(150 * MILLISECOND);
-    assertThat(backups).extracting(Task::node).containsExactly(0, 1, 2, 3);
-    assertThat(ScanSlice.mergeSlices(Lists.transform(backups, Task::keys)))
-        .isEqualTo(originals.getLast().keys());
-    assertThat(tasks.createBackups(900 * MILLISECOND)).isEmpty();
+    assertThat(tasks.createTasks(10 * MILLISECOND)).isEmpty();
+    assertThat(tasks.createTasks(30 * MILLISECOND))
+        .extracting(Task::node, Task::pieceIndex)
+        .containsExactly(tuple(1, 2));
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 3, 4})
-  void rowsComeFromTheOriginalOrFromAllBackups(int earlyBackupCount) {
-    StageTasks tasks = startStage(8, 7, true);
-    List<Task> backups = tasks.createBackups(150 * MILLISECOND);
-    List<Task> order = new ArrayList<>(backups);
-    order.add(earlyBackupCount, originals.getLast());
-    order.forEach(task -> tasks.recordResult(task, RESULT, 200 * MILLISECOND));
+  @ValueSource(booleans = {false, true})
+  void aLatePieceIsRepeatedOnceAndOnlyItsFirstResultCounts(boolean isOvertaken) {
+    StageTasks tasks = createStage(3, 0b111, 0b111);
+    Task late = finishFirstTasks(tasks, 2).getLast();
+    assertThat(tasks.createTasks(140 * MILLISECOND)).isEmpty();
+    Task repeat = Iterables.getOnlyElement(tasks.createTasks(150 * MILLISECOND));
+    assertThat(tasks.createTasks(900 * MILLISECOND)).isEmpty();
+    Task winner = isOvertaken ? repeat : late;
+    Task loser = isOvertaken ? late : repeat;
+
+    assertThat(finishTask(tasks, winner, 900)).containsExactly(loser);
+    assertThat(finishTask(tasks, loser, 901)).isEmpty();
+    assertThat(finishTask(tasks, winner, 902)).isEmpty();
 
     assertThat(tasks.isFinished()).isTrue();
-    assertThat(tasks.getOutputs().stream().skip(7).map(StageTasks.Output::task))
-        .containsExactlyElementsOf(earlyBackupCount == 4 ? backups : List.of(originals.getLast()));
+    assertThat(tasks.streamOutputs().skip(2).map(StageTasks.Output::task)).containsExactly(winner);
+    assertThat(tasks.streamReplacedNodes().count()).isEqualTo(isOvertaken ? 1 : 0);
+  }
+
+  /** Its node has dropped the rows, or has returned only a part of them. */
+  @Test
+  void aCancelledTaskDoesNotSupplyAPieceWhoseRowsAreLost() {
+    StageTasks tasks = createStage(3, 0b111, 0b111);
+    Task late = finishFirstTasks(tasks, 2).getLast();
+    Task repeat = tasks.createTasks(150 * MILLISECOND).getFirst();
+    finishTask(tasks, repeat, 200);
+    tasks.discardOutputs(KeyDividerTest.createNodes(1L << repeat.node()));
+
+    finishTask(tasks, late, 210);
+
+    assertThat(tasks.streamOutputs().map(StageTasks.Output::task)).doesNotContain(late, repeat);
+    assertThat(tasks.createTasks(210 * MILLISECOND)).extracting(Task::pieceIndex).contains(2);
   }
 
   @ParameterizedTest
-  @CsvSource({"8, 5, true", "3, 2, true", "8, 7, false"})
-  void noBackupWhileManyTasksRunOrOnlyOwnersHaveTheData(
-      int partitionCount, int finishedCount, boolean allowsBackups) {
-    assertThat(
-            startStage(partitionCount, finishedCount, allowsBackups)
-                .createBackups(9000 * MILLISECOND))
-        .isEmpty();
+  @CsvSource({"3, 255", "7, 0"})
+  void noRepetitionWhileMostPiecesRunOrWithoutReplicas(int finishedCount, long replicas) {
+    StageTasks tasks = createStage(8, 255, replicas);
+    finishFirstTasks(tasks, finishedCount);
+
+    assertThat(tasks.createTasks(9000 * MILLISECOND)).isEmpty();
   }
 
   @Test
-  void partitionSurvivesOneFailure() {
-    StageTasks tasks = startStage(8, 1, true);
-    assertThat(tasks.recordFailure(originals.getLast())).isTrue();
-    List<Task> backups = tasks.createBackups(100 * MILLISECOND);
-    assertThat(backups).extracting(Task::keys).containsExactly(originals.getLast().keys());
-    assertThat(tasks.recordFailure(backups.getFirst())).isFalse();
+  void aPieceSurvivesOneFailure() {
+    StageTasks tasks = createStage(8, 255, 255);
+    Task failed = finishFirstTasks(tasks, 1).getLast();
+    assertThat(tasks.recordFailure(failed)).isTrue();
+
+    Task repeat = Iterables.getOnlyElement(tasks.createTasks(100 * MILLISECOND));
+    assertThat(repeat.pieceIndex()).isEqualTo(failed.pieceIndex());
+    assertThat(tasks.recordFailure(repeat)).isFalse();
   }
 
   @Test
-  void lateTaskOfAnOwnerIsDividedAmongTheReplicasOfItsKeys() {
-    StageTasks tasks =
-        startStage(8, 7, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1110_0000})));
+  void aFailedPieceGoesToAReplicaAndOtherwiseToAnyNodeOfTheStage() {
+    List<Piece> pieces = new ArrayList<>(createPieces(6, 0b0011_1111, 0b0011_1111));
+    pieces.addAll(createPieces(2, 0b1100_0000, 0b1100_0000));
+    StageTasks tasks = new StageTasks(pieces, false, 0);
+    List<Task> first = finishFirstTasks(tasks, 6);
 
-    assertThat(tasks.createBackups(240 * MILLISECOND)).isEmpty();
-    assertThat(tasks.createBackups(260 * MILLISECOND)).extracting(Task::node).containsExactly(5, 6);
+    assertThat(tasks.recordFailure(first.get(7))).isTrue();
+    assertThat(tasks.createTasks(100 * MILLISECOND)).extracting(Task::node).containsExactly(6);
+    assertThat(tasks.recordFailure(first.get(6))).isTrue();
+    assertThat(tasks.createTasks(100 * MILLISECOND)).extracting(Task::node).containsExactly(0);
   }
 
   @Test
-  void failedTaskOfAnOwnerWaitsForARunningReplicaAndOtherwiseTakesAnyNode() {
-    StageTasks tasks =
-        startStage(8, 6, Collections.nCopies(8, BitSet.valueOf(new long[] {0b1100_0000})));
+  void aStageFailsWithHalfOfItsNodes() {
+    StageTasks tasks = createStage(4, 0b1111, 0b1111);
+    List<Task> first = tasks.createTasks(0);
 
-    assertThat(tasks.recordFailure(originals.get(7))).isTrue();
-    assertThat(tasks.createBackups(100 * MILLISECOND)).isEmpty();
-    assertThat(tasks.recordFailure(originals.get(6))).isTrue();
-    assertThat(tasks.createBackups(100 * MILLISECOND)).extracting(Task::node).containsExactly(0, 1);
+    assertThat(tasks.recordFailure(first.get(0))).isTrue();
+    assertThat(tasks.recordFailure(first.get(1))).isFalse();
   }
 
-  @Test
-  void stageFailsWithHalfOfItsTasks() {
-    StageTasks tasks = startStage(4, 0, true);
-    assertThat(tasks.recordFailure(originals.get(0))).isTrue();
-    assertThat(tasks.recordFailure(originals.get(1))).isFalse();
+  /** Returns the first tasks, of which {@code finishedCount} finish after 100 ms. */
+  private static List<Task> finishFirstTasks(StageTasks tasks, int finishedCount) {
+    List<Task> first = tasks.createTasks(0);
+    first.subList(0, finishedCount).forEach(task -> finishTask(tasks, task, 100));
+    return first;
   }
 
-  /** Each partition has four slices; the first {@code finishedCount} finish after 100 ms. */
-  private StageTasks startStage(int partitionCount, int finishedCount, boolean allowsBackups) {
-    return startStage(
-        partitionCount,
-        finishedCount,
-        Collections.nCopies(
-            partitionCount,
-            KeyDividerTest.createNodes(allowsBackups ? (1L << partitionCount) - 1 : 0)));
+  private static List<Task> finishTask(StageTasks tasks, Task task, long millis) {
+    tasks.recordReply(task);
+    return tasks.recordResult(task, RESULT, millis * MILLISECOND);
   }
 
-  private StageTasks startStage(int partitionCount, int finishedCount, List<BitSet> replicas) {
-    StageTasks tasks = new StageTasks(0);
-    List<ScanSlice> slices = IntStream.range(0, 4).mapToObj(ModelSession::createSlice).toList();
-    IntStream.range(0, partitionCount)
-        .forEach(i -> originals.add(tasks.addPartition(i, slices, replicas.get(i))));
-    originals
-        .subList(0, finishedCount)
-        .forEach(task -> tasks.recordResult(task, RESULT, 100 * MILLISECOND));
-    return tasks;
+  private static StageTasks createStage(int pieceCount, long owners, long replicas) {
+    return new StageTasks(createPieces(pieceCount, owners, replicas), false, 0);
+  }
+
+  private static List<Piece> createPieces(int count, long owners, long replicas) {
+    Partition partition =
+        new Partition(
+            ScanSlice.NO_SCANS,
+            KeyDividerTest.createNodes(owners),
+            KeyDividerTest.createNodes(replicas));
+    return Collections.nCopies(count, new Piece(partition, RowSelection.SINGLE_DESTINATION, 1));
   }
 }

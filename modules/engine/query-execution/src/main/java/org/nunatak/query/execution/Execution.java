@@ -1,5 +1,6 @@
 package org.nunatak.query.execution;
 
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
@@ -23,7 +24,7 @@ public final class Execution {
   private final ServiceCaller serviceCaller;
   private final ServiceCallLog serviceCallLog;
   private final @Nullable Profile profile;
-  private final SharedValues sharedValues = new SharedValues();
+  private final SharedValues sharedValues;
 
   private final TaskPool taskPool;
   private PlanPart planPart = PlanPart.WHOLE_PLAN;
@@ -33,6 +34,12 @@ public final class Execution {
   private volatile boolean isParallel;
   private boolean isSingleThreaded;
   private volatile @Nullable Throwable failure;
+  private volatile boolean isCancelled;
+
+  /** Builds the tables that this execution shares with others. It may be this one. */
+  private final Execution tableExecution;
+
+  private final Set<Step> unsharedJoins;
 
   public Execution(
       Bindings bindings,
@@ -43,6 +50,32 @@ public final class Execution {
       ServiceCaller serviceCaller,
       ServiceCallLog serviceCallLog,
       @Nullable Profile profile) {
+    this(
+        bindings,
+        slotCount,
+        batchRowLimit,
+        query,
+        memory,
+        serviceCaller,
+        serviceCallLog,
+        profile,
+        new SharedValues());
+  }
+
+  /** Creates an execution that uses the {@code sharedValues} and {@code memory} of others. */
+  public Execution(
+      Bindings bindings,
+      int slotCount,
+      int batchRowLimit,
+      RunningQuery query,
+      QueryMemory memory,
+      ServiceCaller serviceCaller,
+      ServiceCallLog serviceCallLog,
+      @Nullable Profile profile,
+      SharedValues sharedValues) {
+    this.sharedValues = sharedValues;
+    this.tableExecution = this;
+    this.unsharedJoins = Set.of();
     this.bindings = bindings;
     this.slotCount = slotCount;
     this.batchRowLimit = batchRowLimit;
@@ -54,6 +87,43 @@ public final class Execution {
     this.taskPool = new TaskPool(query::getThreadShare, query::hasIdleCores, query::tryStartHelper);
 
     bindings.terms().setMemory(memory);
+  }
+
+  /**
+   * Creates the execution of one piece of a stage. It runs on the threads of {@code
+   * tableExecution}, which builds the tables of all joins but {@code unsharedJoins}.
+   */
+  public Execution(Execution tableExecution, Set<Step> unsharedJoins, QueryMemory memory) {
+    this.tableExecution = tableExecution;
+    this.unsharedJoins = unsharedJoins;
+    this.memory = memory;
+    this.sharedValues = new SharedValues();
+    this.bindings = tableExecution.bindings;
+    this.slotCount = tableExecution.slotCount;
+    this.batchRowLimit = tableExecution.batchRowLimit;
+    this.query = tableExecution.query;
+    this.serviceCaller = tableExecution.serviceCaller;
+    this.serviceCallLog = tableExecution.serviceCallLog;
+    this.profile = tableExecution.profile;
+    this.taskPool = tableExecution.taskPool;
+    this.isParallel = tableExecution.isParallel;
+  }
+
+  /** Returns the execution whose memory and shared values hold the table of {@code join}. */
+  public Execution getTableExecution(Step join) {
+    return unsharedJoins.contains(join) ? this : tableExecution;
+  }
+
+  /**
+   * Stops the pipelines as a LIMIT would, so their output is incomplete. Unlike a failure, this
+   * does not affect the work on shared tables.
+   */
+  public void cancelPipelines() {
+    isCancelled = true;
+  }
+
+  public boolean isCancelled() {
+    return isCancelled;
   }
 
   public Bindings getBindings() {

@@ -139,7 +139,7 @@ public final class PipelineRun {
   }
 
   boolean isStopped() {
-    return isStopped;
+    return isStopped || execution.isCancelled();
   }
 
   void preserveOrder() {

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  * those tasks too. Thread-safe.
  */
 public final class SharedResult<T> {
-  private @Nullable TaskScope scope;
+  /** The first caller's tasks. A later caller may belong to another execution and pool. */
+  private record Computation(TaskPool pool, TaskScope scope) {}
+
+  private @Nullable Computation computation;
   private volatile @Nullable T value;
   private volatile @Nullable Throwable failure;
 
@@ -20,11 +23,12 @@ public final class SharedResult<T> {
     if (value == null) {
       TaskScope ownScope = new TaskScope(worker.getScope(), null);
       ownScope.pendingTaskCount.set(1);
-      TaskScope firstScope = claimScope(ownScope);
-      if (firstScope == ownScope) {
+      Computation first =
+          claimComputation(new Computation(worker.getExecution().getTaskPool(), ownScope));
+      if (first.scope == ownScope) {
         computeValue(worker, ownScope, factory);
       } else {
-        worker.getExecution().getTaskPool().awaitScope(firstScope, null);
+        first.pool.awaitScope(first.scope, null);
       }
     }
     Throwable cause = failure;
@@ -34,9 +38,9 @@ public final class SharedResult<T> {
     return requireNonNull(value);
   }
 
-  private synchronized TaskScope claimScope(TaskScope ownScope) {
-    scope = scope == null ? ownScope : scope;
-    return scope;
+  private synchronized Computation claimComputation(Computation candidate) {
+    computation = computation == null ? candidate : computation;
+    return computation;
   }
 
   private void computeValue(Worker worker, TaskScope ownScope, Supplier<T> factory) {

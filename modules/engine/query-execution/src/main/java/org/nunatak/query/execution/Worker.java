@@ -19,6 +19,18 @@ public final class Worker {
     return execution;
   }
 
+  /**
+   * Returns a worker for the same thread and scope in {@code other}, which has the same threads.
+   */
+  public Worker enterExecution(Execution other) {
+    if (other == execution) {
+      return this;
+    }
+    Worker worker = new Worker(other);
+    worker.scope = scope;
+    return worker;
+  }
+
   /** Returns the innermost scope that the worker is in. */
   @Nullable TaskScope getScope() {
     return scope;

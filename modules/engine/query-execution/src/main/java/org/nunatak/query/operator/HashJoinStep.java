@@ -19,6 +19,7 @@ import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.SerialOperator;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.execution.Worker;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.QueryMemory;
@@ -158,16 +159,23 @@ public final class HashJoinStep extends Step {
 
   /** Returns the table of this execution, which the first caller builds. */
   JoinTable getTable(PipelineDriver driver) {
-    return driver
-        .getExecution()
+    Execution execution = driver.getExecution().getTableExecution(this);
+    return execution
         .getSharedValues()
         .computeValue(
-            getTableOwner(driver), JoinTable.class, driver.getWorker(), () -> buildTable(driver));
+            getTableOwner(driver),
+            JoinTable.class,
+            driver.getWorker(),
+            () -> buildTable(driver.getWorker().enterExecution(execution)));
   }
 
   /** Returns whether this or another step has begun to build the table. */
   boolean hasTable(PipelineDriver driver) {
-    return driver.getExecution().getSharedValues().hasValue(getTableOwner(driver));
+    return driver
+        .getExecution()
+        .getTableExecution(this)
+        .getSharedValues()
+        .hasValue(getTableOwner(driver));
   }
 
   /** Joins with all matches of equal patterns, such as those for labels, share one table. */
@@ -191,7 +199,7 @@ public final class HashJoinStep extends Step {
   }
 
   private IntervalTable getIntervalTable(PipelineDriver driver, IntervalCondition condition) {
-    Execution execution = driver.getExecution();
+    Execution execution = driver.getExecution().getTableExecution(this);
     return execution
         .getSharedValues()
         .computeValue(
@@ -202,13 +210,14 @@ public final class HashJoinStep extends Step {
               IntervalTable table =
                   new IntervalTable(
                       execution.getMemory(), condition, tableSlots, sharedSlots.toArray().length);
+              Worker worker = driver.getWorker().enterExecution(execution);
               PipelineRun.runPipeline(
                   pipeline,
                   execution.createUnitBatch(),
-                  driver.getWorker(),
+                  worker,
                   Long.MAX_VALUE,
                   table::createWriter);
-              table.sortRows(driver.getWorker());
+              table.sortRows(worker);
               return table;
             });
   }
@@ -244,8 +253,8 @@ public final class HashJoinStep extends Step {
         : (int) Math.min((double) rowLimit, steps.getLast().getEstimatedRowCount() * 1.05);
   }
 
-  private JoinTable buildTable(PipelineDriver driver) {
-    Execution execution = driver.getExecution();
+  private JoinTable buildTable(Worker worker) {
+    Execution execution = worker.getExecution();
     JoinTable table =
         new JoinTable(
             execution.getMemory(),
@@ -254,7 +263,7 @@ public final class HashJoinStep extends Step {
             getExpectedRowCount(execution.getMemory()));
     SerialOperator terminal = table::addRows;
     PipelineRun.runPipeline(
-        pipeline, execution.createUnitBatch(), driver.getWorker(), Long.MAX_VALUE, _ -> terminal);
+        pipeline, execution.createUnitBatch(), worker, Long.MAX_VALUE, _ -> terminal);
     return table;
   }
 }

@@ -304,6 +304,7 @@ public final class LookupStep extends Step {
         seekCount =
             driver
                 .getExecution()
+                .getTableExecution(LookupStep.this)
                 .getSharedValues()
                 .getValue(LookupStep.this, AtomicLong.class, AtomicLong::new);
       }

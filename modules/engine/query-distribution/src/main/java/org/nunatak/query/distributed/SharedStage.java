@@ -1,0 +1,70 @@
+package org.nunatak.query.distributed;
+
+import com.google.common.base.Suppliers;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.execution.Execution;
+import org.nunatak.query.execution.Profile;
+import org.nunatak.query.execution.ServiceCallLog;
+import org.nunatak.query.execution.SharedValues;
+import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.table.QueryMemory;
+
+/**
+ * What the tasks of one stage share on a node: their terms, and the hash tables that are the same
+ * for all pieces. So a further piece neither pulls nor builds a broadcast table again. Thread-safe.
+ */
+final class SharedStage {
+  private final QueryMemory memory;
+  private final SharedValues values = new SharedValues();
+  private final Supplier<Bindings> bindings;
+  private final List<PageFetcher> fetchers = new CopyOnWriteArrayList<>();
+
+  /** The session is the first user. */
+  private final AtomicInteger userCount = new AtomicInteger(1);
+
+  /** The first task calls {@code bindingsFactory}. */
+  SharedStage(QueryMemory memory, Supplier<Bindings> bindingsFactory) {
+    this.memory = memory;
+    this.bindings = Suppliers.memoize(bindingsFactory::get);
+  }
+
+  /** Returns the execution in which the task {@code query} builds shared tables. */
+  Execution createExecution(StagedPlan plan, RunningQuery query, boolean isProfiled) {
+    return new Execution(
+        bindings.get(),
+        plan.slotCount(),
+        plan.batchRowLimit(),
+        query,
+        memory,
+        (_, _, _, _) -> {
+          throw new IllegalStateException("a stage must not call a SERVICE");
+        },
+        new ServiceCallLog(memory),
+        isProfiled ? new Profile() : null,
+        values);
+  }
+
+  /** Records that a shared table reads from {@code fetcher}. */
+  void addFetcher(PageFetcher fetcher) {
+    fetchers.add(fetcher);
+  }
+
+  List<PageFetcher> getFetchers() {
+    return fetchers;
+  }
+
+  /** The caller must be a user already. */
+  void addUser() {
+    userCount.incrementAndGet();
+  }
+
+  void removeUser() {
+    if (userCount.decrementAndGet() == 0) {
+      memory.close();
+    }
+  }
+}
