@@ -24,6 +24,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [One state machine for trust in a node's files](node-lifecycle.md)
 - [Commit protocol](commit-protocol.md)
 - [Serializable updates](serializable-updates.md)
+- [Updates of one key](update-chains.md)
 - [Net changes, undo of one commit, and patches as input](net-changes.md)
 - [Counts, dry runs and several large operations](update-counts.md)
 - [A key commits at most once](idempotency-keys.md)

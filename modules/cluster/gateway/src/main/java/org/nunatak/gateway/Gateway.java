@@ -9,6 +9,7 @@ import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.ShapeRuleService;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.commit.UpdateQueues;
 import org.nunatak.gateway.context.LeaderClient;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.EarlyLookup;
@@ -79,6 +80,9 @@ public interface Gateway {
    * {@code retry} may reveal what it has read.
    */
   CompletableFuture<Snapshot> openBaseSnapshot(ConflictRetry retry, Duration timeout);
+
+  /** Returns the argument of {@link ConflictRetry#runUpdate}. */
+  UpdateQueues getUpdateQueues();
 
   /**
    * Commits a transaction and returns its timestamp once it is durable. After {@code TIMEOUT} the

@@ -14,6 +14,7 @@ import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.ShapeRuleService;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.commit.TransactionService;
+import org.nunatak.gateway.commit.UpdateQueues;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.context.LeaderClient;
 import org.nunatak.gateway.context.ReadCopies;
@@ -70,6 +71,7 @@ public final class NodeGateway implements Gateway {
   private final TermDictionary dictionary;
   private final Committer committer;
   private final TransactionService transactions;
+  private final UpdateQueues updateQueues;
   private final BulkCommits bulkCommits;
 
   /** Creates the gateway and registers its messages. {@code loop} runs its timers. */
@@ -110,6 +112,7 @@ public final class NodeGateway implements Gateway {
     resolver = new ClusterTermResolver(context, reader, termCacheBytes);
     dictionary = new BlockingDictionary(resolver);
     committer = new Committer(context, reader, resolver, snapshots);
+    updateQueues = new UpdateQueues(context);
     transactions = new TransactionService(context, reader, snapshots, resolver, committer);
     bulkCommits = new BulkCommitService(context, reader, quadPages, committer);
     leaderTracker.addListener(
@@ -182,6 +185,11 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
+  public UpdateQueues getUpdateQueues() {
+    return updateQueues;
+  }
+
+  @Override
   public CompletableFuture<Snapshot> openBaseSnapshot(ConflictRetry retry, Duration timeout) {
     return context.leaderTracker().hasServingLeader() && retry.trySpeculate()
         ? snapshots.pinSnapshot(Math.max(getKnownTimestamp(), getAppliedPosition()))
@@ -196,6 +204,13 @@ public final class NodeGateway implements Gateway {
   @Override
   public CompletableFuture<Long> commit(
       Transaction transaction, @Nullable EarlyLookup earlyLookup, Deadline deadline) {
+    ReadSet reads = transaction.reads();
+    if (reads != null && reads.retry() != null && reads.retry().tryJoinQueue(transaction)) {
+      // The members of a chain would otherwise wait for their new terms one after another.
+      getTermResolver().internTerms(transaction.terms());
+      return CompletableFuture.failedFuture(
+          new StoreException(StoreException.Code.CONFLICT, "the update must be evaluated again"));
+    }
     deadline.preventShedding();
     return transactions.commit(transaction, earlyLookup, deadline);
   }

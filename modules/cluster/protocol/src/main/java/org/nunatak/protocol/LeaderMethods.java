@@ -71,6 +71,20 @@ public final class LeaderMethods {
     public static final Duration COMMIT_HOLD_LIMIT = Duration.ofSeconds(10);
   }
 
+  /** The arguments of {@link #ACQUIRE_RESERVATION}. {@code queueKey} is a hash of a pattern. */
+  public record AcquisitionRequest(long queueKey, ReservationRequest reservation) {}
+
+  /**
+   * The answer to {@link #ACQUIRE_RESERVATION}.
+   *
+   * @param position the committed position from which the reservation holds back other writes
+   * @param chainToken see {@link Submission.ChainLink}
+   */
+  public record Acquisition(long position, long chainToken) {
+    /** The token of a reservation that allows no chain. */
+    public static final long NO_CHAIN = 0;
+  }
+
   /** The arguments of {@link #SET_SHAPE_BINDINGS}. {@code check} names the replaced rules. */
   public record BindingChange(
       List<ShapeRules.Binding> bindings, Submission.ShapeCheck check, long reservationId) {}
@@ -101,6 +115,13 @@ public final class LeaderMethods {
               "leader.reservePatterns",
               ReservationRequest.class,
               Submission.ValidationRequired.class);
+
+  /**
+   * Like {@link #RESERVE_PATTERNS}, once the earlier reservations with the same queue key have
+   * ended. From cluster version 6 on.
+   */
+  public static final RpcMethod<AcquisitionRequest, Acquisition> ACQUIRE_RESERVATION =
+      RpcMethod.ofControl("leader.acquireReservation", AcquisitionRequest.class, Acquisition.class);
 
   /** Orders those terms that are certainly new, and returns the position for the next lookup. */
   public static final RpcMethod<Submission.NewTerms, Long> INTERN =

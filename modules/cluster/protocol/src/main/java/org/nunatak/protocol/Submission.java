@@ -70,6 +70,10 @@ public record Submission(
         ANY_REVISION);
   }
 
+  public @Nullable ChainLink getChainLink() {
+    return reads == null ? null : reads.chainLink();
+  }
+
   public Submission withAttempt(long position, long term) {
     return new Submission(
         record,
@@ -107,15 +111,30 @@ public record Submission(
    * @param position a committed position at which they have the matches that the sender read
    * @param stableReads always null; cluster version 5 encodes it
    */
-  public record Reads(long[] patterns, long position, @Nullable StableReads stableReads) {
-    public Reads(long[] patterns, long position) {
-      this(patterns, position, null);
+  public record Reads(
+      long[] patterns,
+      long position,
+      @Nullable StableReads stableReads,
+      @Since(6) @Nullable ChainLink chainLink) {
+    public Reads(long[] patterns, long position, @Nullable ChainLink chainLink) {
+      this(patterns, position, null, chainLink);
     }
 
     Reads resolvePlaceholders(long[] ids) {
-      return new Reads(Placeholders.resolve(patterns, ids), position);
+      return new Reads(Placeholders.resolve(patterns, ids), position, chainLink);
     }
   }
+
+  /**
+   * States that a record has read the changes of {@code index} predecessors, which were submitted
+   * under the same reservation and need not be committed yet. The leader orders it after them. If
+   * one of them is not ordered, or another write may have changed what it read, every copy of the
+   * submission fails with {@code CONFLICT}. A token is granted only once, so that is final.
+   *
+   * @param token from {@link LeaderMethods#ACQUIRE_RESERVATION}
+   * @param hasSuccessor whether the reservation outlasts this record
+   */
+  public record ChainLink(long token, int index, boolean hasSuccessor) {}
 
   /** The type of an unused component of {@link Reads}. */
   public record StableReads(long[] patterns, long position) {}

@@ -274,6 +274,9 @@ public final class Sequencer implements AutoCloseable {
         LeaderMethods.RESERVE_PATTERNS,
         (leader, request) -> leader.getAdmission().reservePatterns(request));
     register(
+        LeaderMethods.ACQUIRE_RESERVATION,
+        (leader, request) -> leader.getAdmission().acquireReservation(request));
+    register(
         LeaderMethods.FIND_OUTCOME,
         (leader, query) -> {
           Heartbeat.checkSenderTerm(query.senderTerm(), log.getTerm());

@@ -389,13 +389,14 @@ public final class QueryEngine implements AutoCloseable {
 
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
     long[] constants = query.resolveConstants(request.parameterIds(), request.terms());
-    StatementSource source =
-        query
-            .getColumnUsage()
-            .openSource(
-                openSource(request.snapshot(), request.terms().getDeadline()),
-                request.snapshot().getCopyRead(),
-                constants);
+    StatementSource source = openSource(request.snapshot(), request.terms().getDeadline());
+    // A source of columns has only the predicates of its query, which a shared cache must not keep.
+    source =
+        request.pendingCommits() != null
+            ? request.pendingCommits().applyTo(source)
+            : query
+                .getColumnUsage()
+                .openSource(source, request.snapshot().getCopyRead(), constants);
     source =
         RestrictedSource.restrictSource(
             source, request.readableGraphs(), gateway, request.terms().getDeadline());

@@ -5,6 +5,7 @@ import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.access.ChangeLog;
+import org.nunatak.runtime.StoreException;
 
 /**
  * One execution of a prepared query.
@@ -13,6 +14,7 @@ import org.nunatak.query.access.ChangeLog;
  * @param parameterIds the ID in {@code terms} of each parameter
  * @param readableGraphs the graphs whose statements the user may see
  * @param overlay the changes that the transaction has not yet committed, if any
+ * @param pendingCommits present if the transaction is part of a chain
  * @param readRecorder present if the transaction must be checked against what it reads
  */
 public record QueryRequest(
@@ -22,6 +24,7 @@ public record QueryRequest(
     QueryDataset dataset,
     GraphScope readableGraphs,
     ChangeLog.@Nullable Overlay overlay,
+    @Nullable PendingCommits pendingCommits,
     ServiceHandler serviceHandler,
     @Nullable ReadRecorder readRecorder) {
   /** Creates a request outside any transaction. */
@@ -32,7 +35,7 @@ public record QueryRequest(
       QueryDataset dataset,
       GraphScope readableGraphs,
       ServiceHandler serviceHandler) {
-    this(snapshot, terms, parameterIds, dataset, readableGraphs, null, serviceHandler, null);
+    this(snapshot, terms, parameterIds, dataset, readableGraphs, null, null, serviceHandler, null);
   }
 
   /** Returns whether the query may see terms that are newer than its snapshot. */
@@ -45,6 +48,11 @@ public record QueryRequest(
    * transaction then depends on all matches of the query's triple patterns.
    */
   long beginUnobservedRead() {
+    if (pendingCommits != null && pendingCommits.changes() != null) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "stages and the text index cannot read pending commits");
+    }
     if (readRecorder != null) {
       readRecorder.recordUnobservedReads();
     }

@@ -107,6 +107,7 @@ final class SampleQuery implements ResultSink {
         outer.dataset(),
         outer.readableGraphs(),
         outer.overlay(),
+        outer.pendingCommits(),
         outer.serviceHandler(),
         null);
   }

@@ -90,6 +90,30 @@ class SerializableUpdateTest {
         .containsExactly("\"" + 5 * CLIENT_COUNT + "\"");
   }
 
+  /** Each update must find the token of its predecessor, a term that is newer than its snapshot. */
+  @Test
+  void chainedUpdatesSeeTheTermsOfTheirPredecessors() {
+    cluster.runUpdate("INSERT DATA { :relay :count 0 ; :token 'token 0' }");
+    runClients(_ -> {
+      for (int count = 0; count < 20; count++) {
+        cluster.runUpdate(
+            """
+            DELETE { :relay :count ?old ; :token ?token }
+            INSERT { :relay :count ?new ; :token ?next }
+            WHERE {
+              :relay :count ?old
+              BIND(?old + 1 AS ?new)
+              BIND(CONCAT('token ', STR(?old)) AS ?token)
+              BIND(CONCAT('token ', STR(?new)) AS ?next)
+              FILTER EXISTS { :relay :token ?token }
+            }
+            """);
+      }
+    });
+    assertThat(cluster.selectLines("SELECT ?token { :relay :token ?token }"))
+        .containsExactly("\"token " + 20 * CLIENT_COUNT + "\"");
+  }
+
   @Test
   void racingConditionalUpdatesGiveEachRevisionOneWinner() {
     int revisionCount = 10;

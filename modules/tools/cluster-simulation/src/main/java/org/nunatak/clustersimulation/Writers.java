@@ -107,6 +107,7 @@ final class Writers {
             _ -> {
               Deadline deadline = new Deadline(timeout, session.getLoop()::getNanoTime);
               return ConflictRetry.runUpdate(
+                  session.getNode().getGateway().getUpdateQueues(),
                   deadline,
                   session.getLoop(),
                   retry ->

@@ -270,7 +270,8 @@ public final class CommitAttempt {
                 condition,
                 reads == null
                     ? null
-                    : new Submission.Reads(reads.patterns(), progress.readPosition()),
+                    : new Submission.Reads(
+                        reads.patterns(), progress.readPosition(), reads.getChainLink()),
                 reservationId == Submission.NO_RESERVATION && listener != null
                     ? Submission.REPORT_HOLD
                     : reservationId,
@@ -454,15 +455,9 @@ public final class CommitAttempt {
     if (retry == null || !retry.requestRetry()) {
       return abortRequest(request, statement, cause == Conflict.RETRACTION);
     }
-    CompletableFuture<Long> conflict =
-        CompletableFuture.failedFuture(
-            new StoreException(StoreException.Code.CONFLICT, "the update must be evaluated again"));
-    return retry.isReservationUseful()
-        ? getReservation(reads)
-            .reservePatterns(
-                listDependencies(request), Long.MAX_VALUE, retry.getElapsedTime(), getDeadline())
-            .thenCompose(_ -> conflict)
-        : conflict;
+    retry.prepareRetry(statement, listDependencies(request));
+    return CompletableFuture.failedFuture(
+        new StoreException(StoreException.Code.CONFLICT, "the update must be evaluated again"));
   }
 
   private CompletableFuture<Long> abortRequest(

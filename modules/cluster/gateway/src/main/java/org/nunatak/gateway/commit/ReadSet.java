@@ -3,6 +3,7 @@ package org.nunatak.gateway.commit;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Placeholders;
+import org.nunatak.protocol.Submission;
 
 /**
  * What an update has read. It commits only if that is serializable.
@@ -17,6 +18,11 @@ public record ReadSet(
   /** Returns this set with {@code ids[i]} in place of the placeholder of term i. */
   public ReadSet resolvePlaceholders(long[] ids) {
     return withPatterns(Placeholders.resolve(patterns, ids));
+  }
+
+  /** Returns the index of the update in a chain, if it was evaluated in one. */
+  Submission.@Nullable ChainLink getChainLink() {
+    return retry == null ? null : retry.getChainLink();
   }
 
   ReadSet withPatterns(long[] newPatterns) {

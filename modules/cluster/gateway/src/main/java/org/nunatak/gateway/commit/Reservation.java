@@ -34,6 +34,33 @@ final class Reservation {
   /** Reserves {@code patterns} for a step that took {@code expectedDuration} the last time. */
   CompletableFuture<Submission.ValidationRequired> reservePatterns(
       long[] patterns, long validatedPosition, Duration expectedDuration, Deadline deadline) {
+    return createRequest(patterns, validatedPosition, expectedDuration)
+        .thenCompose(request ->
+            context
+                .leader()
+                .call(LeaderMethods.RESERVE_PATTERNS, request, deadline.getRemaining()));
+  }
+
+  /** Like {@link #reservePatterns}, after the earlier reservations with {@code queueKey}. */
+  CompletableFuture<LeaderMethods.Acquisition> acquirePatterns(
+      long queueKey, long[] patterns, Duration expectedDuration, Deadline deadline) {
+    if (context.transport().getClusterVersion().getActiveVersion() < 6) {
+      return reservePatterns(patterns, Long.MAX_VALUE, expectedDuration, deadline)
+          .thenApply(answer ->
+              new LeaderMethods.Acquisition(answer.position(), LeaderMethods.Acquisition.NO_CHAIN));
+    }
+    return createRequest(patterns, Long.MAX_VALUE, expectedDuration)
+        .thenCompose(request ->
+            context
+                .leader()
+                .call(
+                    LeaderMethods.ACQUIRE_RESERVATION,
+                    new LeaderMethods.AcquisitionRequest(queueKey, request),
+                    deadline.getRemaining()));
+  }
+
+  private CompletableFuture<LeaderMethods.ReservationRequest> createRequest(
+      long[] patterns, long validatedPosition, Duration expectedDuration) {
     if (id == Submission.NO_RESERVATION) {
       id =
           loadId != Submission.NO_RESERVATION
@@ -42,17 +69,13 @@ final class Reservation {
     }
     long leaseMillis = MIN_LEASE.plus(expectedDuration.multipliedBy(2)).toMillis();
     return CompletableFuture.supplyAsync(
-            () ->
-                new LeaderMethods.ReservationRequest(
-                    id,
-                    new PatternSet(PATTERN_LIMIT).addPatterns(patterns).toArray(),
-                    leaseMillis,
-                    validatedPosition),
-            context.environment().getIoExecutor())
-        .thenCompose(request ->
-            context
-                .leader()
-                .call(LeaderMethods.RESERVE_PATTERNS, request, deadline.getRemaining()));
+        () ->
+            new LeaderMethods.ReservationRequest(
+                id,
+                new PatternSet(PATTERN_LIMIT).addPatterns(patterns).toArray(),
+                leaseMillis,
+                validatedPosition),
+        context.environment().getIoExecutor());
   }
 
   /** Reserves nothing. Completes once every new snapshot has all writes that are ordered so far. */

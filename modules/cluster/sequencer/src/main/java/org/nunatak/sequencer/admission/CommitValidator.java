@@ -44,9 +44,7 @@ final class CommitValidator {
     return mayHaveStaleReads(submission)
             || needsShapeValidation(submission)
             || mayHaveChanged(
-                submission.reservationId(),
-                WriteSet.of(submission).retractions(),
-                submission.validatedPosition())
+                submission, WriteSet.of(submission).retractions(), submission.validatedPosition())
         ? requireValidation(submission, submission.reads() != null)
         : null;
   }
@@ -139,13 +137,12 @@ final class CommitValidator {
 
   private boolean mayHaveStaleReads(Submission submission) {
     Submission.Reads reads = submission.reads();
-    return reads != null
-        && mayHaveChanged(submission.reservationId(), reads.patterns(), reads.position());
+    return reads != null && mayHaveChanged(submission, reads.patterns(), reads.position());
   }
 
-  private boolean mayHaveChanged(long reservationId, long[] patterns, long position) {
+  private boolean mayHaveChanged(Submission submission, long[] patterns, long position) {
     return changes.mayHaveChanged(
-        reservations.removeUnchangedPatterns(reservationId, patterns, position), position);
+        reservations.removeUnchangedPatterns(submission, patterns, position), position);
   }
 
   private List<GraphReplacement> listReplacements(Submission submission) {

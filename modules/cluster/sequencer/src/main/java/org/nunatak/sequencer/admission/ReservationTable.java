@@ -1,23 +1,29 @@
 package org.nunatak.sequencer.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
@@ -43,8 +49,7 @@ final class ReservationTable {
   /** The patterns of all reservations, which take about 200 bytes each. */
   private static final int PATTERN_LIMIT = 1 << 15;
 
-  /** {@code rank} is the sequence number of the waiter's own reservation, or 0. */
-  private record Waiter(long rank, boolean isLoad, CompletableFuture<Void> release) {}
+  private record Waiter(boolean hasReservation, boolean isLoad, CompletableFuture<Void> release) {}
 
   private static final class Reservation {
     final long id;
@@ -59,6 +64,16 @@ final class ReservationTable {
     /** No statement of the patterns has changed after this position. */
     long unchangedPosition;
 
+    /** The same, apart from the changes that the commits of the chain have made. */
+    long chainUnchangedPosition;
+
+    long chainToken = LeaderMethods.Acquisition.NO_CHAIN;
+    int nextChainIndex;
+
+    /** The submissions of the chain that have overtaken their predecessors. */
+    final ListMultimap<Integer, CompletableFuture<Void>> releasesByChainIndex =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+
     Reservation(long id, long sequenceNumber) {
       this.id = id;
       this.sequenceNumber = sequenceNumber;
@@ -66,15 +81,20 @@ final class ReservationTable {
   }
 
   private final EventLoop loop;
+  private final LongConsumer holdEndListener;
   private final Map<Long, Reservation> reservationsById = new LinkedHashMap<>();
-  private final SetMultimap<Key, Reservation> reservationsByPattern = LinkedHashMultimap.create();
+
+  /** The inner keys are sequence numbers. */
+  private final Map<Key, NavigableMap<Long, Reservation>> reservationsByPattern = new HashMap<>();
 
   /** The number of reserved patterns with each mask of bound columns. */
   private final int[] patternCounts = new int[PatternSet.ALL_COLUMNS + 1];
 
   private long lastSequenceNumber;
 
-  ReservationTable(EventLoop loop) {
+  /** {@code holdEndListener} gets the ID of each reservation that stops holding back commits. */
+  ReservationTable(EventLoop loop, LongConsumer holdEndListener) {
+    this.holdEndListener = holdEndListener;
     this.loop = loop;
   }
 
@@ -95,8 +115,10 @@ final class ReservationTable {
     }
     Reservation reservation =
         reservationsById.computeIfAbsent(request.reservationId(), this::createReservation);
+    endChain(reservation);
     replacePatterns(reservation, request.patterns());
     reservation.unchangedPosition = lastPosition.getAsLong();
+    reservation.chainUnchangedPosition = reservation.unchangedPosition;
     reservation.leaseTimer.cancel();
     reservation.leaseTimer =
         loop.schedule(
@@ -104,14 +126,29 @@ final class ReservationTable {
             () -> endReservation(reservation.id));
   }
 
-  /** Repeats the waiting submissions before it returns. Does nothing for an unknown ID. */
+  /** Lets a reservation that was just updated take a chain. Returns false if it was refused. */
+  boolean startChain(long reservationId, long chainToken) {
+    Reservation reservation = reservationsById.get(reservationId);
+    if (reservation != null) {
+      reservation.chainToken = chainToken;
+      reservation.nextChainIndex = 0;
+    }
+    return reservation != null;
+  }
+
+  /**
+   * Repeats the waiting submissions without a reservation before it returns, so that they precede
+   * the next one. Does nothing for an unknown ID.
+   */
   void endReservation(long reservationId) {
     Reservation reservation = reservationsById.remove(reservationId);
     if (reservation != null) {
       reservation.leaseTimer.cancel();
       reservation.commitHoldTimer.cancel();
       replacePatterns(reservation, new long[0]);
+      endChain(reservation);
       releaseWaiters(reservation, _ -> true);
+      holdEndListener.accept(reservationId);
     }
   }
 
@@ -120,16 +157,29 @@ final class ReservationTable {
     return findHolder(submission, false) != null;
   }
 
-  /** Returns the end of the wait of {@code submission}, or null if it need not wait (again). */
+  /**
+   * Returns the end of the wait of {@code submission}, or null if it need not wait (again). Throws
+   * {@code CONFLICT} if it depends on a chain that has ended.
+   */
   @Nullable CompletableFuture<Void> holdSubmission(Submission submission, boolean hasWaited) {
+    if (getChainIndex(submission) > 0) {
+      Reservation chain = findChain(submission);
+      if (chain == null) {
+        throw createChainConflict();
+      }
+      if (getChainIndex(submission) > chain.nextChainIndex) {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        chain.releasesByChainIndex.put(getChainIndex(submission), release);
+        return release;
+      }
+    }
     Reservation holder = findHolder(submission, hasWaited);
     if (holder == null) {
       return null;
     }
-    Reservation own = reservationsById.get(submission.reservationId());
     Waiter waiter =
         new Waiter(
-            own == null ? 0 : own.sequenceNumber,
+            reservationsById.containsKey(submission.reservationId()),
             submission.record() instanceof LogRecord.Publish,
             new CompletableFuture<>());
     holder.waiters.add(waiter);
@@ -145,18 +195,91 @@ final class ReservationTable {
       return null;
     }
     boolean isLoad = submission.record() instanceof LogRecord.Publish;
-    return findOverlapping(submission).stream()
-        .filter(other -> isLoad || other.holdsCommits)
-        .filter(other -> own == null || other.sequenceNumber < own.sequenceNumber)
-        .min(Comparator.comparingLong(other -> other.sequenceNumber))
-        .orElse(null);
+    // Waiting for the direct predecessor lets the end of a reservation repeat only one submission.
+    Stream<Reservation> holders =
+        findOverlapping(submission).stream()
+            .flatMap(candidates ->
+                (own == null
+                        ? candidates
+                        : candidates.headMap(own.sequenceNumber, false).reversed())
+                    .values().stream().filter(other -> isLoad || other.holdsCommits).limit(1));
+    Comparator<Reservation> byAge = Comparator.comparingLong(other -> other.sequenceNumber);
+    return (own == null ? holders.min(byAge) : holders.max(byAge)).orElse(null);
   }
 
   /** Records that {@code submission} was appended at {@code position}. */
   void recordWrite(Submission submission, long position) {
-    if (!reservationsById.isEmpty()) {
-      findOverlapping(submission).forEach(reservation -> reservation.unchangedPosition = position);
+    if (reservationsById.isEmpty()) {
+      return;
     }
+    Reservation chain = findChain(submission);
+    for (NavigableMap<Long, Reservation> overlapping : findOverlapping(submission)) {
+      for (Reservation reservation : overlapping.values()) {
+        reservation.unchangedPosition = position;
+        if (!reservation.equals(chain)) {
+          reservation.chainUnchangedPosition = position;
+        }
+      }
+    }
+  }
+
+  /** Ends the reservation of the appended {@code submission}, or passes it to its successor. */
+  void finishSubmission(Submission submission) {
+    Reservation chain = findChain(submission);
+    if (chain != null && requireNonNull(submission.getChainLink()).hasSuccessor()) {
+      chain.releasesByChainIndex.removeAll(++chain.nextChainIndex).forEach(this::releaseLater);
+    } else {
+      endReservation(submission.reservationId());
+    }
+  }
+
+  /**
+   * Ends the chain of a {@code submission} that needs a validation. Throws {@code CONFLICT} if it
+   * has predecessors, because the replicas would take their changes for conflicts.
+   */
+  void refuseSubmission(Submission submission) {
+    Reservation chain = findChain(submission);
+    if (getChainIndex(submission) > 0) {
+      endReservation(submission.reservationId());
+      throw createChainConflict();
+    } else if (chain != null) {
+      endChain(chain);
+    }
+  }
+
+  /** Ends the chain that still awaits {@code submission}, whose key has an earlier outcome. */
+  void skipSubmission(Submission submission) {
+    Reservation chain = findChain(submission);
+    if (chain != null) {
+      endChain(chain);
+    }
+  }
+
+  /** Returns the reservation whose chain has yet to append {@code submission}, if there is one. */
+  private @Nullable Reservation findChain(Submission submission) {
+    Submission.ChainLink link = submission.getChainLink();
+    Reservation own = link == null ? null : reservationsById.get(submission.reservationId());
+    return own != null
+            && own.chainToken == requireNonNull(link).token()
+            && own.nextChainIndex <= link.index()
+        ? own
+        : null;
+  }
+
+  private static int getChainIndex(Submission submission) {
+    Submission.ChainLink link = submission.getChainLink();
+    return link == null ? 0 : link.index();
+  }
+
+  private void endChain(Reservation reservation) {
+    reservation.chainToken = LeaderMethods.Acquisition.NO_CHAIN;
+    reservation.releasesByChainIndex.values().forEach(this::releaseLater);
+    reservation.releasesByChainIndex.clear();
+  }
+
+  private static StoreException createChainConflict() {
+    return new StoreException(
+        StoreException.Code.CONFLICT, "the update depends on a chain that has ended");
   }
 
   /**
@@ -165,9 +288,20 @@ final class ReservationTable {
    */
   long[] removeUnchangedPatterns(long reservationId, long[] patterns, long position) {
     Reservation reservation = reservationsById.get(reservationId);
-    if (reservation == null || position < reservation.unchangedPosition) {
-      return patterns;
-    }
+    return reservation == null || position < reservation.unchangedPosition
+        ? patterns
+        : removeCoveredPatterns(reservation, patterns);
+  }
+
+  /** Like the other form, but the predecessors of {@code submission} in a chain change nothing. */
+  long[] removeUnchangedPatterns(Submission submission, long[] patterns, long position) {
+    Reservation chain = findChain(submission);
+    return chain != null && position >= chain.chainUnchangedPosition
+        ? removeCoveredPatterns(chain, patterns)
+        : removeUnchangedPatterns(submission.reservationId(), patterns, position);
+  }
+
+  private static long[] removeCoveredPatterns(Reservation reservation, long[] patterns) {
     LongArrayList remainder = new LongArrayList();
     for (int offset = 0; offset < patterns.length; offset += WIDTH) {
       if (!reservation.patternSet.coversPattern(patterns, offset)) {
@@ -180,6 +314,12 @@ final class ReservationTable {
   void close(StoreException failure) {
     for (Reservation reservation : List.copyOf(reservationsById.values())) {
       reservation.waiters.forEach(waiter -> waiter.release().completeExceptionally(failure));
+      reservation
+          .releasesByChainIndex
+          .values()
+          .forEach(release -> release.completeExceptionally(failure));
+    }
+    for (Reservation reservation : List.copyOf(reservationsById.values())) {
       endReservation(reservation.id);
     }
   }
@@ -192,31 +332,44 @@ final class ReservationTable {
             () -> {
               reservation.holdsCommits = false;
               releaseWaiters(reservation, waiter -> !waiter.isLoad());
+              holdEndListener.accept(id);
             });
     return reservation;
   }
 
   private void replacePatterns(Reservation reservation, long[] patterns) {
     for (int offset = 0; offset < reservation.patterns.length; offset += WIDTH) {
-      reservationsByPattern.remove(Key.of(reservation.patterns, offset), reservation);
+      reservationsByPattern.computeIfPresent(
+          Key.of(reservation.patterns, offset),
+          (_, holders) -> {
+            holders.remove(reservation.sequenceNumber);
+            return holders.isEmpty() ? null : holders;
+          });
       patternCounts[PatternSet.getBoundMask(reservation.patterns, offset)]--;
     }
     reservation.patterns = patterns;
     reservation.patternSet = PatternSet.of(patterns);
     for (int offset = 0; offset < patterns.length; offset += WIDTH) {
-      reservationsByPattern.put(Key.of(patterns, offset), reservation);
+      reservationsByPattern
+          .computeIfAbsent(Key.of(patterns, offset), _ -> new TreeMap<>())
+          .put(reservation.sequenceNumber, reservation);
       patternCounts[PatternSet.getBoundMask(patterns, offset)]++;
     }
   }
 
-  /** For a commit, the time does not depend on the number of other reservations. */
-  private Collection<Reservation> findOverlapping(Submission submission) {
+  /**
+   * Returns groups of reservations by sequence number. For a commit, the time does not depend on
+   * the number of reservations.
+   */
+  private List<NavigableMap<Long, Reservation>> findOverlapping(Submission submission) {
     WriteSet writes = WriteSet.of(submission);
     long[] written = Longs.concat(writes.adds(), writes.retractions());
     if (submission.record() instanceof LogRecord.Publish) {
-      return reservationsById.values().stream()
+      NavigableMap<Long, Reservation> overlapping = new TreeMap<>();
+      reservationsById.values().stream()
           .filter(reservation -> reservation.patternSet.overlapsPatterns(written))
-          .toList();
+          .forEach(reservation -> overlapping.put(reservation.sequenceNumber, reservation));
+      return List.of(overlapping);
     }
     Set<Key> matchedPatterns = new LinkedHashSet<>();
     for (int mask = 0; mask < patternCounts.length; mask++) {
@@ -228,17 +381,24 @@ final class ReservationTable {
       }
     }
     return matchedPatterns.stream()
-        .flatMap(pattern -> reservationsByPattern.get(pattern).stream())
+        .map(pattern -> requireNonNull(reservationsByPattern.get(pattern)))
         .toList();
   }
 
-  private static void releaseWaiters(Reservation reservation, Predicate<Waiter> isReleased) {
-    List<Waiter> released =
-        reservation.waiters.stream()
-            .filter(isReleased)
-            .sorted(Comparator.comparingLong(Waiter::rank))
-            .toList();
+  private void releaseWaiters(Reservation reservation, Predicate<Waiter> isReleased) {
+    List<Waiter> released = reservation.waiters.stream().filter(isReleased).toList();
     reservation.waiters.removeIf(isReleased);
-    released.forEach(waiter -> waiter.release().complete(null));
+    for (Waiter waiter : released) {
+      if (waiter.hasReservation()) {
+        releaseLater(waiter.release());
+      } else {
+        waiter.release().complete(null);
+      }
+    }
+  }
+
+  /** The submission may release the next one in turn, which must not deepen the stack. */
+  private void releaseLater(CompletableFuture<Void> release) {
+    loop.execute(() -> release.complete(null));
   }
 }

@@ -21,6 +21,7 @@ public final class WriteAdmission {
 
   private final LeaderContext context;
   private final AcknowledgementTracker acknowledgements;
+  private final ReservationQueues queues;
   private final ReservationTable reservations;
   private final CommitValidator validator;
   private final WriteGuard guard;
@@ -30,7 +31,8 @@ public final class WriteAdmission {
   public WriteAdmission(LeaderContext context, AcknowledgementTracker acknowledgements) {
     this.context = context;
     this.acknowledgements = acknowledgements;
-    reservations = new ReservationTable(context.loop());
+    queues = new ReservationQueues(context);
+    reservations = queues.getTable();
     validator = new CommitValidator(context, reservations);
     guard = new WriteGuard(context, acknowledgements);
     stagingQuorums = new StagingQuorums(context);
@@ -66,17 +68,31 @@ public final class WriteAdmission {
   }
 
   private CompletableFuture<Submission.Result> submit(Submission submission, boolean hasWaited) {
-    return findOutcomeOrElse(
-        submission.record().id(),
-        submission.binding(),
-        submission.firstAttemptPosition(),
-        () -> admit(submission, hasWaited));
+    CompletableFuture<Submission.Result> result =
+        findOutcomeOrElse(
+            submission.record().id(),
+            submission.binding(),
+            submission.firstAttemptPosition(),
+            () -> admit(submission, hasWaited));
+    if (submission.getChainLink() != null && submission.binding() != null) {
+      result.thenAcceptAsync(
+          answer -> {
+            if (answer instanceof Submission.Outcome || answer instanceof Submission.Unknown) {
+              reservations.skipSubmission(submission);
+            }
+          },
+          context.loop());
+    }
+    return result;
   }
 
   /** See {@link LeaderMethods#RESERVE_PATTERNS}. */
   public CompletableFuture<Submission.ValidationRequired> reservePatterns(
       LeaderMethods.ReservationRequest request) {
     reservations.updateReservation(request, context.appender()::getLastPosition);
+    if (request.patterns().length == 0) {
+      queues.removeReservation(request.reservationId());
+    }
     return validator
         .waitForHead()
         .thenCompose(position ->
@@ -93,6 +109,20 @@ public final class WriteAdmission {
         });
   }
 
+  /** See {@link LeaderMethods#ACQUIRE_RESERVATION}. */
+  public CompletableFuture<LeaderMethods.Acquisition> acquireReservation(
+      LeaderMethods.AcquisitionRequest request) {
+    return queues
+        .acquireReservation(request)
+        .thenCompose(token ->
+            validator
+                .waitForHead()
+                .thenApply(position -> {
+                  acknowledgements.advanceSnapshot(position);
+                  return new LeaderMethods.Acquisition(position, token);
+                }));
+  }
+
   /** See {@link LeaderMethods#SET_SHAPE_BINDINGS}. */
   public boolean setShapeBindings(LeaderMethods.BindingChange change) {
     boolean isCurrent = validator.isCheckCurrent(change.check(), change.reservationId());
@@ -105,7 +135,7 @@ public final class WriteAdmission {
 
   public void close(StoreException failure) {
     terms.close(failure);
-    reservations.close(failure);
+    queues.close(failure);
   }
 
   private CompletableFuture<Submission.Result> findOutcomeOrElse(
@@ -177,19 +207,21 @@ public final class WriteAdmission {
         && reservations.isHeld(submission)) {
       return CompletableFuture.completedFuture(new Submission.Held());
     }
+    queues.checkChainToken(submission);
     CompletableFuture<Void> release = reservations.holdSubmission(submission, hasWaited);
     if (release != null) {
       return release.thenCompose(_ -> submit(submission, true));
     }
     CompletableFuture<Submission.Result> refusal = validator.checkSubmission(submission);
     if (refusal != null) {
+      reservations.refuseSubmission(submission);
       return refusal;
     }
 
     long position = validator.appendSubmission(submission);
     CompletableFuture<Submission.Result> outcome =
         awaitOutcome(record, createResult(record, submission.binding(), position));
-    reservations.endReservation(submission.reservationId());
+    reservations.finishSubmission(submission);
     return outcome;
   }
 

@@ -3,7 +3,6 @@ package org.nunatak.query.access;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.query.table.Buffers;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -53,14 +52,12 @@ public final class OverlaySource implements StatementSource {
     return base.sampleKeys(order, intervals, count);
   }
 
-  private record Row(Key key, int prefixIndex) {}
-
   private static final class OverlayReader implements RowReader {
     private static final int BASE_READ_ROW_COUNT = 256;
 
     private final RowReader base;
     private final SortedChanges changes;
-    private final ArrayDeque<Row> baseRows = new ArrayDeque<>();
+    private final ArrayDeque<KeyRow> baseRows = new ArrayDeque<>();
     private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
     private boolean hasMoreBaseRows;
 
@@ -96,16 +93,11 @@ public final class OverlaySource implements StatementSource {
     @Override
     public int readRows(long[] @Nullable [] columns, int[] prefixIndexes, int limit) {
       for (int rowCount = 0; rowCount < limit; rowCount++) {
-        Row row = readRow();
+        KeyRow row = readRow();
         if (row == null) {
           return rowCount;
         }
-        prefixIndexes[rowCount] = row.prefixIndex();
-        for (int column = 0; column < columns.length; column++) {
-          if (columns[column] != null) {
-            columns[column][rowCount] = Keys.getValue(row.key(), column);
-          }
-        }
+        row.copyTo(columns, prefixIndexes, rowCount);
       }
       return limit;
     }
@@ -121,7 +113,7 @@ public final class OverlaySource implements StatementSource {
     }
 
     /** Merges the base rows with the changes, which replace those with the same key. */
-    private @Nullable Row readRow() {
+    private @Nullable KeyRow readRow() {
       while (true) {
         while (baseRows.isEmpty() && hasMoreBaseRows) {
           readBaseRows();
@@ -138,7 +130,7 @@ public final class OverlaySource implements StatementSource {
           baseRows.removeFirst();
         }
         if (changes.isAdded(changeRow++)) {
-          return new Row(key, intervals == null ? intervalIndex : 0);
+          return new KeyRow(key, intervals == null ? intervalIndex : 0);
         }
       }
     }
@@ -157,20 +149,9 @@ public final class OverlaySource implements StatementSource {
     }
 
     private void readBaseRows() {
-      long[][] keys = new long[IndexOrder.COLUMN_COUNT][];
-      for (int column = prefixes.length(); column < keys.length; column++) {
-        keys[column] = new long[BASE_READ_ROW_COUNT];
-      }
-      int[] indexes = new int[BASE_READ_ROW_COUNT];
-      int rowCount = base.readRows(keys, indexes, BASE_READ_ROW_COUNT);
-      hasMoreBaseRows = rowCount == BASE_READ_ROW_COUNT;
-      for (int column = 0; column < prefixes.length(); column++) {
-        keys[column] = new long[rowCount];
-        Buffers.gatherValues(prefixes.columns()[column], indexes, rowCount, keys[column], 0);
-      }
-      for (int row = 0; row < rowCount; row++) {
-        baseRows.add(new Row(Keys.readKey(keys, row), indexes[row]));
-      }
+      List<KeyRow> rows = KeyRow.readRows(base, prefixes, BASE_READ_ROW_COUNT);
+      hasMoreBaseRows = rows.size() == BASE_READ_ROW_COUNT;
+      baseRows.addAll(rows);
     }
   }
 }

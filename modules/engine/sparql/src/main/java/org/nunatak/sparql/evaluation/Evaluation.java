@@ -12,6 +12,7 @@ import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.TermShards;
+import org.nunatak.query.PendingCommits;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.query.QueryDataset;
 import org.nunatak.query.QueryEngine;
@@ -40,6 +41,7 @@ public final class Evaluation {
   private QueryDataset dataset = QueryDataset.STORED;
   private long[] parameterIds = NO_IDS;
   private ChangeLog.@Nullable Overlay overlay;
+  private @Nullable PendingCommits pendingCommits;
   private @Nullable ReadRecorder readRecorder;
 
   Evaluation(
@@ -85,6 +87,11 @@ public final class Evaluation {
   /** Makes uncommitted changes visible. */
   public Evaluation setOverlay(ChangeLog.@Nullable Overlay changes) {
     overlay = changes;
+    return this;
+  }
+
+  public Evaluation setPendingCommits(@Nullable PendingCommits commits) {
+    pendingCommits = commits;
     return this;
   }
 
@@ -211,6 +218,7 @@ public final class Evaluation {
         dataset,
         readableGraphs,
         overlay,
+        pendingCommits,
         serviceHandler,
         readRecorder);
   }

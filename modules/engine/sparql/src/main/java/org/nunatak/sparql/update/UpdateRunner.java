@@ -92,11 +92,12 @@ public final class UpdateRunner {
   }
 
   /** See {@link ConflictRetry#runUpdate}. Each evaluation releases the memory of the one before. */
-  private static <T> CompletableFuture<T> evaluateUntilFinal(
+  private <T> CompletableFuture<T> evaluateUntilFinal(
       RequestOptions options, Function<ConflictRetry, CompletableFuture<T>> evaluation) {
     MemoryAccount memory = options.deadline().getMemory();
     long initialBytes = memory.getUsedBytes();
     return ConflictRetry.runUpdate(
+        runner.getGateway().getUpdateQueues(),
         options.deadline(),
         Thread::startVirtualThread,
         retry -> {
@@ -112,8 +113,12 @@ public final class UpdateRunner {
       ConflictRetry retry,
       AtomicBoolean isParsed) {
     try (UpdateTransaction transaction =
-        new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
+        new UpdateTransaction(
+            runner, bulkWriters, options, digest, false, retry.getChainMember())) {
       DataUpdate data = evaluateRequest(text, transaction, retry, () -> isParsed.set(true));
+      if (transaction.isChainable()) {
+        retry.allowChaining();
+      }
       return data != null ? transaction.commitData(data, retry) : transaction.commitChanges(retry);
     }
   }

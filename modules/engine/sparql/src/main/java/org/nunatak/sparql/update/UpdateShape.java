@@ -47,7 +47,11 @@ final class UpdateShape {
             case UpdateCreate create -> (transaction, _) -> applyCreate(create, transaction);
             case UpdateBinaryOp transfer ->
                 (transaction, _) -> applyTransfer(transfer, transaction);
-            case UpdateLoad load -> (transaction, _) -> loader.loadDocument(load, transaction);
+            case UpdateLoad load ->
+                (transaction, _) -> {
+                  transaction.recordRemoteCall();
+                  loader.loadDocument(load, transaction);
+                };
             default -> compileStep(operation, syntax.parameters(), engine);
           });
     }

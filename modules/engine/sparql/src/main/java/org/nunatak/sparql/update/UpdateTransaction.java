@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.commit.UpdateChain;
 import org.nunatak.gateway.dictionary.EarlyLookup;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -40,6 +41,7 @@ import org.nunatak.query.access.ChangeLog;
 import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.AuditLog;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.shacl.ShapeService;
 import org.nunatak.sparql.ChangeCounts;
 import org.nunatak.sparql.RequestOptions;
@@ -71,6 +73,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final TermAdmission termAdmission;
   private final TermDictionary dictionary;
   private final TemplateWriter templateWriter;
+  private final @Nullable ChainedUpdate chain;
   private final List<Node> clearedGraphs = new ArrayList<>();
 
   /** Opened on first use: a request that only adds statements needs none, unless it names one. */
@@ -82,6 +85,7 @@ final class UpdateTransaction implements AutoCloseable {
   private @Nullable ProvisionalQuadBuffer provisionalQuads;
   private @Nullable EarlyLookup earlyLookup;
   private long reservedParserBytes;
+  private boolean hasRemoteCalls;
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
 
   /**
@@ -94,6 +98,17 @@ final class UpdateTransaction implements AutoCloseable {
       RequestOptions options,
       RequestDigest digest,
       boolean isDryRun) {
+    this(runner, bulkWriters, options, digest, isDryRun, null);
+  }
+
+  /** Like the other form. With {@code chainMember}, it reads the changes of its predecessors. */
+  UpdateTransaction(
+      QueryRunner runner,
+      BulkWriters bulkWriters,
+      RequestOptions options,
+      RequestDigest digest,
+      boolean isDryRun,
+      UpdateChain.@Nullable Member chainMember) {
     this.digest = digest;
     this.isDryRun = isDryRun;
     this.runner = runner;
@@ -102,9 +117,12 @@ final class UpdateTransaction implements AutoCloseable {
     changes = new ChangeSet(bulkWriters, options, this::getTableMemory, isDryRun);
     documentEncoder = bulkWriters.getDocumentEncoder();
     termAdmission = new TermAdmission(runner.getGateway(), options.deadline());
+    TermDictionary stored =
+        new RequestDictionary(runner.getGateway().getTermResolver(), options.deadline());
+    chain = chainMember == null ? null : new ChainedUpdate(chainMember, stored);
     dictionary =
         new TransactionDictionary(
-            new RequestDictionary(runner.getGateway().getTermResolver(), options.deadline()),
+            chain == null ? stored : chain,
             termAdmission,
             changes::retainsAdds,
             options,
@@ -120,6 +138,16 @@ final class UpdateTransaction implements AutoCloseable {
 
   RequestOptions getOptions() {
     return options;
+  }
+
+  /** Records a SERVICE or a LOAD, which must neither see nor delay the other updates of a chain. */
+  void recordRemoteCall() {
+    hasRemoteCalls = true;
+  }
+
+  /** Returns whether another evaluation of this request may be part of a chain. */
+  boolean isChainable() {
+    return !hasRemoteCalls && !changes.isBulk();
   }
 
   /** Starts an operation, given whether any later one reads or retracts statements. */
@@ -264,6 +292,7 @@ final class UpdateTransaction implements AutoCloseable {
 
   /** Applies the templates to each solution of the pattern in the state before this call. */
   void modifyStatements(Modification modification, DatasetClause dataset, TermBatch parameters) {
+    hasRemoteCalls |= modification.plan().hasService();
     Evaluation evaluation =
         createEvaluation()
             .setDataset(dataset)
@@ -341,6 +370,9 @@ final class UpdateTransaction implements AutoCloseable {
    * reads, and those of a small update first wait for no current snapshot.
    */
   void prepareCondition(DataUpdate data, @Nullable ConflictRetry retry) {
+    if (chain != null) {
+      return;
+    }
     earlyLookup = runner.getGateway().startEarlyLookup(data.terms());
     if (retry != null && snapshot == null && fitsTransaction(data)) {
       snapshot = runner.getGateway().openBaseSnapshot(retry, options.deadline().getRemaining());
@@ -348,6 +380,7 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   boolean hasSolution(PreparedQuery plan, TermBatch parameters) {
+    hasRemoteCalls |= plan.hasService();
     return createEvaluation()
         .setDataset(DatasetClause.fromOptions(options, DatasetClause.STORED))
         .setParameters(parameters)
@@ -461,6 +494,12 @@ final class UpdateTransaction implements AutoCloseable {
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet = createReadSet(reads.patterns(), retry);
+    // A validation against shapes reads the replicas, which lack the changes of the predecessors.
+    if (chain != null
+        && readSet != null
+        && runner.getGateway().getClusterState().getMetadata().shapeBindings().isEmpty()) {
+      transaction = chain.startSuccessor(transaction);
+    }
     return shapes.commitTransaction(
         readSet == null ? transaction : transaction.withReads(readSet, reads.terms()),
         earlyLookup,
@@ -469,6 +508,10 @@ final class UpdateTransaction implements AutoCloseable {
   }
 
   private long commitInBulk(@Nullable ConflictRetry retry) {
+    if (chain != null) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED, "the update is too large for a chain");
+    }
 
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
@@ -533,6 +576,7 @@ final class UpdateTransaction implements AutoCloseable {
     return runner
         .createEvaluation(getSnapshot(), options, dictionary)
         .setReadRecorder(readRecorder)
+        .setPendingCommits(chain == null ? null : chain.getPendingCommits(this::getTableMemory))
         .setOverlay(changes.createOverlay());
   }
 
@@ -550,7 +594,13 @@ final class UpdateTransaction implements AutoCloseable {
 
   private CompletableFuture<Snapshot> requestSnapshot() {
     if (snapshot == null) {
-      snapshot = runner.requestSnapshot(options);
+      snapshot =
+          chain == null
+              ? runner.requestSnapshot(options)
+              : runner
+                  .getGateway()
+                  .openPeerSnapshot(chain.getSnapshot())
+                  .thenCompose(opened -> opened.authorizeRead(options.deadline()));
     }
     return snapshot;
   }
