@@ -101,6 +101,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 ## Loads and backups
 
 - [Bulk loads](bulk-load.md)
+- [Merging a load once](load-shuffle.md)
 - [Loading 12 billion triples in steps](stepped-loads.md)
 - [One load state machine, and progress while nodes fail](load-failures.md)
 - [One Turtle file on many cores](turtle-splitting.md)

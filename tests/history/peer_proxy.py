@@ -26,7 +26,8 @@ ADMIN_METHODS = """leader.abortLoad leader.beginLoad leader.createSnapshot leade
 leader.findOutcome leader.fixLoadSegments leader.internBulk leader.prepareLoad leader.putJob
 leader.removeJob leader.reservePatterns leader.setAccessRules leader.setShapeBindings
 leader.submitBulk load.findCollision load.forwardReport replica.discardTerms replica.sealLoad
-replica.stageSegment replica.stageTerms""".split()
+replica.stageSegment replica.stageTerms replica.discardRun load.beginShuffle load.pollShuffleTask
+load.readShufflePage load.completeShuffle load.cancelShuffle""".split()
 METHODS = (
     ADMIN_METHODS
     + """leader.submit leader.intern leader.progress leader.keepLoadAlive

@@ -641,7 +641,8 @@ class GraphPermissionsTest {
             null,
             new LoadMethods.GroupLoad(1, List.of(1L), ""),
             null,
-            "abort");
+            "abort",
+            null);
 
     for (long graphId : new long[] {hiddenGraphId, 0}) {
       assertThatThrownBy(() ->

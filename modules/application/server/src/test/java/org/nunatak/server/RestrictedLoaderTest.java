@@ -232,6 +232,7 @@ class RestrictedLoaderTest {
             null,
             load,
             List.of(data, data),
+            null,
             null);
     ListAppender<ILoggingEvent> appender = new ListAppender<>();
     appender.start();
@@ -318,7 +319,8 @@ class RestrictedLoaderTest {
         GroupState group =
             call(
                 LoadMethods.SYNCHRONIZE,
-                new MemberState(membership, index, 1, false, null, samples, null, null, null));
+                new MemberState(
+                    membership, index, 1, false, null, samples, null, null, null, null));
         assertThat(group.failure()).isNull();
         if (group.load() != null) {
           return group.load();
@@ -331,7 +333,16 @@ class RestrictedLoaderTest {
       return call(
           LoadMethods.SYNCHRONIZE,
           new MemberState(
-              membership, membership.index(), 2, false, null, null, load, List.of(data), null));
+              membership,
+              membership.index(),
+              2,
+              false,
+              null,
+              null,
+              load,
+              List.of(data),
+              null,
+              null));
     }
 
     GroupState publishLoad(String groupName, GroupLoad load, StagedData... data) throws Exception {

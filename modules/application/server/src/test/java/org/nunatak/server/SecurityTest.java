@@ -90,6 +90,7 @@ class SecurityTest {
                   "POST /load/part",
                   "POST /load/poll",
                   "POST /load/retract",
+                  "POST /load/share",
                   "POST /load/snapshot",
                   "POST /load/sort",
                   "POST /load/stage",

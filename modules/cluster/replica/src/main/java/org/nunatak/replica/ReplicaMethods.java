@@ -11,6 +11,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.Since;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.staging.Replacement;
@@ -20,8 +21,15 @@ import org.nunatak.term.TermBatch;
 
 /** The messages that a storage node handles, apart from routed reads. */
 public final class ReplicaMethods {
-  /** A segment of a load. */
-  public record Segment(long loadId, long segmentId, IndexOrder order, byte[] data) {}
+  /**
+   * A segment of a load.
+   *
+   * @param runId is shared by segments that need no merge, or is {@link StagedSegments#NO_RUN_ID}
+   */
+  public record Segment(
+      long loadId, long segmentId, IndexOrder order, byte[] data, @Since(6) long runId) {}
+
+  public record RunName(long loadId, long runId) {}
 
   public record SegmentName(long loadId, long segmentId) {}
 
@@ -122,6 +130,10 @@ public final class ReplicaMethods {
 
   public static final RpcMethod<Segment, Empty> STAGE_SEGMENT =
       RpcMethod.ofBulk("replica.stageSegment", Segment.class, Empty.class);
+
+  /** Frees staged segments that no publication will list. Needs cluster version 6. */
+  public static final RpcMethod<RunName, Empty> DISCARD_RUN =
+      RpcMethod.ofBulk("replica.discardRun", RunName.class, Empty.class);
 
   /** Takes the ID of a load. */
   public static final RpcMethod<Long, StagedSegments> LIST_SEGMENTS =

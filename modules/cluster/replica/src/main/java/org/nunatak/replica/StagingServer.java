@@ -43,6 +43,13 @@ final class StagingServer {
         ReplicaMethods.READ_SEGMENT,
         Runnable::run,
         name -> context.storage().store.readStagedSegment(name.loadId(), name.segmentId()));
+    transport.register(
+        ReplicaMethods.DISCARD_RUN,
+        context.environment().getIoExecutor(),
+        run -> {
+          context.storage().store.discardStagedRun(run.loadId(), run.runId());
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
     transport.register(ReplicaMethods.SEAL_LOAD, Runnable::run, this::sealLoad);
     transport.register(
         ReplicaMethods.STAGE_TERMS, context.environment().getIoExecutor(), this::prepareTerms);
@@ -68,7 +75,8 @@ final class StagingServer {
     return context
         .storage()
         .store
-        .stageSegment(segment.loadId(), segment.segmentId(), segment.order(), segment.data())
+        .stageSegment(
+            segment.loadId(), segment.segmentId(), segment.runId(), segment.order(), segment.data())
         .thenApply(_ -> Empty.INSTANCE);
   }
 

@@ -332,8 +332,13 @@ public final class LsmStore implements StatementStore {
 
   @Override
   public CompletableFuture<Void> stageSegment(
-      long loadId, long segmentId, IndexOrder order, byte[] data) {
-    return loads.stageSegment(loadId, segmentId, order, data);
+      long loadId, long segmentId, long runId, IndexOrder order, byte[] data) {
+    return loads.stageSegment(loadId, segmentId, runId, order, data);
+  }
+
+  @Override
+  public void discardStagedRun(long loadId, long runId) {
+    loads.discardRun(loadId, runId);
   }
 
   @Override

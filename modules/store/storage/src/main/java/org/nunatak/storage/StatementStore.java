@@ -118,7 +118,16 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
   CompletableFuture<Void> reconcileVersions(IndexOrder order, Key start, TransferChunk chunk);
 
   /** Stores a segment of a load, invisible to readers. Idempotent and thread-safe. */
-  CompletableFuture<Void> stageSegment(long loadId, long segmentId, IndexOrder order, byte[] data);
+  CompletableFuture<Void> stageSegment(
+      long loadId, long segmentId, long runId, IndexOrder order, byte[] data);
+
+  default CompletableFuture<Void> stageSegment(
+      long loadId, long segmentId, IndexOrder order, byte[] data) {
+    return stageSegment(loadId, segmentId, StagedSegments.NO_RUN_ID, order, data);
+  }
+
+  /** Deletes the segments of one run of a load, unless its seal has begun. Thread-safe. */
+  void discardStagedRun(long loadId, long runId);
 
   StagedSegments listStagedSegments(long loadId);
 

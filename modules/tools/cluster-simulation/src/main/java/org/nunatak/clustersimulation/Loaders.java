@@ -37,6 +37,9 @@ final class Loaders {
   private static final Comparator<Row> ROW_ORDER =
       Comparator.comparing(Row::key).thenComparing(Row::isRetraction);
 
+  private static final long DISCARDED_RUN_ID = 1;
+  private static final long KEPT_RUN_ID = 2;
+
   private final RunContext context;
   private final Writers writers;
   private final RandomGenerator random;
@@ -60,7 +63,7 @@ final class Loaders {
                 session,
                 retractionCount > 0 && random.nextInt(3) == 0 ? writers.addReads(change) : change))
         .thenCompose(load ->
-            stageChange(pickSession(session), load.loadId, load.change)
+            stageChange(pickSession(session), load.loadId, load.change, /* usesRuns= */ true)
                 .thenCompose(receipts -> isPublished ? publishLoad(load, receipts) : endLoad(load))
                 .whenComplete(
                     (_, _) -> load.session.call("release load", _ -> releaseLoad(load.commit))));
@@ -121,6 +124,11 @@ final class Loaders {
 
   CompletableFuture<List<BulkCommits.Receipt>> stageChange(
       Session session, long loadId, Change change) {
+    return stageChange(session, loadId, change, /* usesRuns= */ false);
+  }
+
+  private CompletableFuture<List<BulkCommits.Receipt>> stageChange(
+      Session session, long loadId, Change change, boolean usesRuns) {
     return session
         .call("await ranges", gateway -> gateway.getBulkCommits().awaitRanges(loadId))
         .thenCompose(_ -> {
@@ -135,7 +143,7 @@ final class Loaders {
                           new Row(range.span().getEnd(), false));
                   for (List<Row> part :
                       Lists.partition(List.copyOf(rangeRows), 5 + random.nextInt(50))) {
-                    receipts.add(stageSegment(session, loadId, range.span(), part));
+                    receipts.add(stageSegment(session, loadId, range.span(), part, usesRuns));
                   }
                 }
               });
@@ -144,7 +152,7 @@ final class Loaders {
   }
 
   private CompletableFuture<BulkCommits.Receipt> stageSegment(
-      Session session, long loadId, Span span, List<Row> rows) {
+      Session session, long loadId, Span span, List<Row> rows, boolean usesRuns) {
     SegmentEncoder encoder = new SegmentEncoder();
     for (Row row : rows) {
       Key key = row.key();
@@ -155,7 +163,28 @@ final class Loaders {
         .delay(Choices.drawDuration(random, 500))
         .thenCompose(_ ->
             session.call(
-                "stage", gateway -> gateway.getBulkCommits().stageSegment(loadId, span, segment)));
+                "stage",
+                gateway ->
+                    usesRuns
+                        ? stageInRandomRun(gateway, loadId, span, segment)
+                        : gateway.getBulkCommits().stageSegment(loadId, span, segment)));
+  }
+
+  /** A quarter of the segments belong to a run, and follow a copy in a run that is discarded. */
+  private CompletableFuture<BulkCommits.Receipt> stageInRandomRun(
+      Gateway gateway, long loadId, Span span, byte[] segment) {
+    BulkCommits commits = gateway.getBulkCommits();
+    if (random.nextInt(4) > 0
+        || gateway.getTransport().getClusterVersion().getActiveVersion() < 6) {
+      return commits.stageSegment(loadId, span, segment);
+    }
+    return commits
+        .stageSegment(loadId, random.nextLong(Long.MAX_VALUE), DISCARDED_RUN_ID, span, segment)
+        .thenCompose(_ -> {
+          commits.discardRun(loadId, DISCARDED_RUN_ID);
+          return commits.stageSegment(
+              loadId, random.nextLong(Long.MAX_VALUE), KEPT_RUN_ID, span, segment);
+        });
   }
 
   CompletableFuture<Void> publishLoad(Load load, List<BulkCommits.Receipt> receipts) {

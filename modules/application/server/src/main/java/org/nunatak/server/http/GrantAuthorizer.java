@@ -37,7 +37,7 @@ public final class GrantAuthorizer {
           .putAll("POST", "/load/nodes", "/load/open", "/load/poll", "/load/part", "/load/intern")
           .putAll("POST", "/load/quads", "/load/reserve", "/load/timeline")
           .putAll("POST", "/load/retract", "/load/snapshot", "/load/count", "/load/sort")
-          .putAll("POST", "/load/stage", "/load/close", "/load/synchronize")
+          .putAll("POST", "/load/share", "/load/stage", "/load/close", "/load/synchronize")
           .build();
 
   private static final String QUERY_PATH = "/sparql";

@@ -22,6 +22,7 @@ import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Span;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.staging.StagedSegments;
 
 /** The {@link BulkCommits} of a node. */
 public final class BulkCommitService implements BulkCommits {
@@ -93,8 +94,23 @@ public final class BulkCommitService implements BulkCommits {
   @Override
   public CompletableFuture<Receipt> stageSegment(long loadId, Span span, byte[] data) {
     long segmentId = context.environment().getRandom().nextLong(Long.MAX_VALUE);
+    return stageSegment(loadId, segmentId, StagedSegments.NO_RUN_ID, span, data);
+  }
+
+  @Override
+  public void discardRun(long loadId, long runId) {
+    for (NodeInfo node : context.getState().getNodes()) {
+      context
+          .transport()
+          .send(node.peer(), ReplicaMethods.DISCARD_RUN, new ReplicaMethods.RunName(loadId, runId));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Receipt> stageSegment(
+      long loadId, long segmentId, long runId, Span span, byte[] data) {
     ReplicaMethods.Segment segment =
-        new ReplicaMethods.Segment(loadId, segmentId, span.keyspace().getOrder(), data);
+        new ReplicaMethods.Segment(loadId, segmentId, span.keyspace().getOrder(), data, runId);
     Set<Long> storingNodeIds = new ConcurrentSkipListSet<>();
     return context
         .retrier()

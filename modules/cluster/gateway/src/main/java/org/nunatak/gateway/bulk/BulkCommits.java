@@ -19,6 +19,7 @@ import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Authorization;
+import org.nunatak.storage.staging.StagedSegments;
 
 /**
  * Commits any number of rows atomically through staged segments. Thread-safe. Any node can make any
@@ -219,4 +220,16 @@ public interface BulkCommits {
    * Gateway.getClusterState}.
    */
   CompletableFuture<Receipt> stageSegment(long loadId, Span span, byte[] data);
+
+  /**
+   * Like the other form, with a {@code segmentId} that is not negative and unique in the load.
+   *
+   * @param runId is shared by segments that do not overlap, so that replicas keep no space for
+   *     their merge, or is {@link StagedSegments#NO_RUN_ID}
+   */
+  CompletableFuture<Receipt> stageSegment(
+      long loadId, long segmentId, long runId, Span span, byte[] data);
+
+  /** Asks all nodes to delete the segments of a run whose receipts are never published. */
+  void discardRun(long loadId, long runId);
 }

@@ -1,7 +1,9 @@
 package org.nunatak.gateway.bulk;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,8 +12,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.protocol.Futures;
@@ -22,6 +26,7 @@ import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.ReplicaMethods;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.staging.OrderInterval;
 import org.nunatak.storage.staging.Replacement;
@@ -31,17 +36,24 @@ import org.nunatak.storage.staging.StagedSegments;
 /**
  * One attempt to seal a load on its replicas. It asks them what they have and first copies the
  * segments that one has missed from another, so a load outlasts any sequence of failures that
- * leaves one copy of each segment.
+ * leaves one copy of each segment. Once each range has a majority, slower nodes get a limited time,
+ * and otherwise copy the load after its publication.
  */
 final class LoadSealer {
   private static final SpanSet ALL_STATEMENTS =
       SpanSet.of(
           Stream.of(IndexOrder.values()).map(order -> Span.ofAll(Keyspace.of(order))).toList());
 
+  private static final int COPIES_PER_NODE = 4;
+  private static final Duration MIN_STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A node that is left out copies all its segments later, at about this time for each. */
+  private static final Duration STRAGGLER_TIMEOUT_PER_SEGMENT = Duration.ofMillis(10);
+
   /** The segments of the load that overlap a range. */
   private record RangeSegments(Range range, List<Receipt> receipts) {}
 
-  /** What a node has. Each set is changed only by the sequence of copies to its node. */
+  /** What a node has. The sealer's lock guards each set while copies run. */
   private record Inventory(StagedSegments listed, LongSet segmentIds) {
     Inventory(StagedSegments listed) {
       this(listed, new LongAVLTreeSet(listed.segmentIds()));
@@ -56,6 +68,9 @@ final class LoadSealer {
   private final Map<Span, RangeSegments> segmentsByRange = new TreeMap<>(Span.START_ORDER);
   private final Map<Long, Inventory> inventoriesByNode = new ConcurrentSkipListMap<>();
   private final LongSet segmentIds = new LongAVLTreeSet();
+
+  /** Counts the phases of copying that have ended. A copy of such a phase changes no inventory. */
+  private int endedCopyPhaseCount;
 
   LoadSealer(
       StagingClient staging,
@@ -118,28 +133,87 @@ final class LoadSealer {
   }
 
   /** Completes all ranges on the unsealed nodes, or those without a majority on the sealed ones. */
-  private CompletableFuture<List<Boolean>> copyToNodes(boolean areSealed) {
+  private synchronized CompletableFuture<Void> copyToNodes(boolean areSealed) {
     List<RangeSegments> ranges =
         segmentsByRange.values().stream()
             .filter(segments -> !areSealed || !isStagedOnMajority(segments))
             .toList();
-    return Futures.collect(
-        inventoriesByNode.entrySet().stream()
-            .filter(entry -> entry.getValue().listed.isSealed() == areSealed)
-            .map(entry -> copyMissingSegments(entry.getKey(), entry.getValue(), ranges))
-            .toList());
+    List<CompletableFuture<?>> copies = new ArrayList<>();
+    inventoriesByNode.forEach((nodeId, inventory) -> {
+      if (inventory.listed.isSealed() == areSealed) {
+        List<Receipt> missingReceipts = listMissingSegments(nodeId, inventory, ranges);
+        copies.add(
+            Futures.collect(
+                Lists.partition(
+                        missingReceipts,
+                        Math.max(1, Math.ceilDiv(missingReceipts.size(), COPIES_PER_NODE)))
+                    .stream()
+                    .map(part -> copySegments(nodeId, inventory, part, endedCopyPhaseCount))
+                    .toList()));
+      }
+    });
+    return awaitMajorities(copies, this::isStagedOnMajorities).thenRun(this::endCopyPhase);
+  }
+
+  private synchronized void endCopyPhase() {
+    endedCopyPhaseCount++;
+  }
+
+  /** Returns whether copying may continue. */
+  private synchronized boolean recordCopy(Inventory inventory, Receipt receipt, int phaseIndex) {
+    return phaseIndex == endedCopyPhaseCount && inventory.segmentIds.add(receipt.segmentId());
+  }
+
+  /**
+   * Completes when all {@code operations} have, or a limited time after {@code hasMajorities}
+   * holds.
+   */
+  private CompletableFuture<Void> awaitMajorities(
+      List<CompletableFuture<?>> operations, BooleanSupplier hasMajorities) {
+    EventLoop loop = staging.getLoop();
+    long startNanos = loop.getNanoTime();
+    Duration copyDuration =
+        STRAGGLER_TIMEOUT_PER_SEGMENT.multipliedBy(
+            inventoriesByNode.values().stream()
+                .mapToInt(inventory -> inventory.listed.segmentIds().length)
+                .max()
+                .orElse(0));
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(operations.toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> majorities = new CompletableFuture<>();
+    all.whenComplete((_, _) -> majorities.complete(null));
+    operations.forEach(operation ->
+        operation.thenRunAsync(
+            () -> {
+              if (!majorities.isDone() && hasMajorities.getAsBoolean()) {
+                majorities.complete(null);
+              }
+            },
+            staging.getBackgroundExecutor()));
+    return majorities
+        .thenCompose(_ ->
+            Futures.waitAtMost(
+                loop,
+                all,
+                MIN_STRAGGLER_TIMEOUT
+                    .plus(copyDuration)
+                    .plusNanos(loop.getNanoTime() - startNanos)))
+        .thenCompose(_ -> all.isDone() ? all : CompletableFuture.completedFuture(null));
+  }
+
+  private static List<Receipt> listMissingSegments(
+      long nodeId, Inventory inventory, List<RangeSegments> ranges) {
+    return ranges.stream()
+        .filter(segments -> segments.range.isStoredOn(nodeId))
+        .flatMap(segments -> segments.receipts.stream())
+        .filter(receipt -> !inventory.segmentIds.contains(receipt.segmentId()))
+        .distinct()
+        .toList();
   }
 
   /** Copies one segment at a time, and stops at the first that {@code nodeId} does not get. */
-  private CompletableFuture<Boolean> copyMissingSegments(
-      long nodeId, Inventory inventory, List<RangeSegments> ranges) {
-    List<Receipt> missingReceipts =
-        ranges.stream()
-            .filter(segments -> segments.range.isStoredOn(nodeId))
-            .flatMap(segments -> segments.receipts.stream())
-            .filter(receipt -> !inventory.segmentIds.contains(receipt.segmentId()))
-            .distinct()
-            .toList();
+  private CompletableFuture<Boolean> copySegments(
+      long nodeId, Inventory inventory, List<Receipt> missingReceipts, int phaseIndex) {
     CompletableFuture<Boolean> isCopied = CompletableFuture.completedFuture(true);
     for (Receipt receipt : missingReceipts) {
       List<Long> sourceIds = findSources(receipt.segmentId());
@@ -149,7 +223,7 @@ final class LoadSealer {
                 mayContinue
                     ? copySegment(receipt, sourceIds, nodeId)
                         .thenApply(
-                            isStored -> isStored && inventory.segmentIds.add(receipt.segmentId()))
+                            isStored -> isStored && recordCopy(inventory, receipt, phaseIndex))
                     : CompletableFuture.completedFuture(false));
       }
     }
@@ -180,10 +254,11 @@ final class LoadSealer {
                         loadId,
                         receipt.segmentId(),
                         receipt.span().keyspace().getOrder(),
-                        data.get())));
+                        data.get(),
+                        StagedSegments.NO_RUN_ID)));
   }
 
-  private boolean isStagedOnMajorities() {
+  private synchronized boolean isStagedOnMajorities() {
     return segmentsByRange.values().stream().allMatch(this::isStagedOnMajority);
   }
 
@@ -202,7 +277,8 @@ final class LoadSealer {
 
   /** Keeps only the inventories of the nodes that seal the load. */
   private CompletableFuture<Void> sealNodes() {
-    List<CompletableFuture<Void>> seals = new ArrayList<>();
+    List<CompletableFuture<?>> seals = new ArrayList<>();
+    Set<Long> sealedNodeIds = ConcurrentHashMap.newKeySet();
     // Sorting once makes the span sets of each node linear in the number of receipts.
     List<Receipt> sortedReceipts =
         receipts.stream().sorted(Comparator.comparing(Receipt::span, Span.START_ORDER)).toList();
@@ -214,13 +290,23 @@ final class LoadSealer {
             staging
                 .sealLoad(nodeId, createSeal(inventory, sealedIds, sortedReceipts))
                 .thenAccept(isSealed -> {
-                  if (!isSealed) {
-                    inventoriesByNode.remove(nodeId);
+                  if (isSealed) {
+                    sealedNodeIds.add(nodeId);
                   }
                 }));
       }
     });
-    return Futures.collect(seals).thenAccept(_ -> {});
+    return awaitMajorities(seals, () -> isSealedOnMajorities(sealedNodeIds))
+        .thenRun(() -> inventoriesByNode.keySet().retainAll(sealedNodeIds));
+  }
+
+  private boolean isSealedOnMajorities(Set<Long> sealedNodeIds) {
+    return segmentsByRange.values().stream()
+        .allMatch(segments -> {
+          List<Long> completeNodeIds = findCompleteNodes(segments);
+          return segments.range.hasMajority(
+              nodeId -> sealedNodeIds.contains(nodeId) && completeNodeIds.contains(nodeId));
+        });
   }
 
   /** Depends only on the node's segments, so that every attempt describes them alike. */

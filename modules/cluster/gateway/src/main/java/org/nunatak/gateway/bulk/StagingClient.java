@@ -11,6 +11,7 @@ import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.staging.StagedSegments;
 import org.slf4j.Logger;
@@ -34,6 +35,10 @@ final class StagingClient {
   StagingClient(GatewayContext context) {
     this.context = context;
     timeouts = new TransferTimeouts(context.loop()::getNanoTime, MIN_CALL_TIMEOUT);
+  }
+
+  EventLoop getLoop() {
+    return context.loop();
   }
 
   Executor getBackgroundExecutor() {

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.parse.DocumentPart;
 import org.nunatak.load.parse.DocumentSplitter;
@@ -63,14 +64,18 @@ final class DocumentSender {
     return failure;
   }
 
-  /** Throws unless the staged sessions have parsed exactly the document. */
-  void checkCoverage() {
-    coverage.checkParsedParts();
+  /** Throws unless the session of each part {@code isStaged}. */
+  void checkPartSessions(Predicate<RemoteSession> isStaged) {
     for (int partIndex = 0; partIndex < partSessions.size(); partIndex++) {
-      if (partSessions.get(partIndex).getStagedData() == null) {
+      if (!isStaged.test(partSessions.get(partIndex))) {
         throw coverage.createCoverageError("part %d is not staged".formatted(partIndex));
       }
     }
+  }
+
+  /** Throws unless the sessions have parsed exactly the document. */
+  void checkCoverage() {
+    coverage.checkParsedParts();
     try {
       // The reader is far ahead of the nodes, so it may have met the end of an unfinished file.
       document.checkFileUnchanged();

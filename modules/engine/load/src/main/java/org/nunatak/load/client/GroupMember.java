@@ -14,8 +14,10 @@ import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.protocol.LoadMethods.StagingDecision;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -34,6 +36,10 @@ final class GroupMember implements AutoCloseable {
   private final CompletableFuture<GroupState> parsedState = new CompletableFuture<>();
   private final CompletableFuture<GroupLoad> chosenLoad = new CompletableFuture<>();
   private final CompletableFuture<Long> timestamp = new CompletableFuture<>();
+
+  /** The first decision of any group, which is final. */
+  private final CompletableFuture<StagingDecision> decision = new CompletableFuture<>();
+
   private final Membership membership;
   private final long processId = ThreadLocalRandom.current().nextLong();
   private int sequenceNumber;
@@ -42,6 +48,7 @@ final class GroupMember implements AutoCloseable {
   private @Nullable Samples samples;
   private @Nullable GroupLoad load;
   private @Nullable List<StagedData> stagedData;
+  private @Nullable List<RunSetAddress> runSets;
   private @Nullable String abortReason;
   private @Nullable Thread reporter;
 
@@ -51,7 +58,7 @@ final class GroupMember implements AutoCloseable {
   private boolean isClosed;
 
   private volatile int nodeIndex;
-  private volatile GroupState groupState = new GroupState(0, 0, 0, 0, 0, null, 0, null);
+  private volatile GroupState groupState = new GroupState(0, 0, 0, 0, 0, null, 0, null, null);
 
   /** Prefers earlier {@code nodes}. */
   GroupMember(
@@ -87,6 +94,28 @@ final class GroupMember implements AutoCloseable {
       reportState();
     }
     return Futures.await(chosenLoad);
+  }
+
+  /**
+   * Offers the whole input to the group's shuffle until the group has decided or {@code
+   * sessionLoss} completes. Returns the decision, or null after such a loss.
+   */
+  @Nullable StagingDecision awaitDecision(
+      List<RunSetAddress> newRunSets, CompletableFuture<?> sessionLoss) {
+    reportRunSets(newRunSets);
+    Futures.await(CompletableFuture.anyOf(decision, sessionLoss));
+    reportRunSets(null);
+    return findDecision();
+  }
+
+  /** A decision can arrive after {@link #awaitDecision} has returned. */
+  @Nullable StagingDecision findDecision() {
+    return decision.isDone() ? Futures.await(decision) : null;
+  }
+
+  private synchronized void reportRunSets(@Nullable List<RunSetAddress> newRunSets) {
+    runSets = newRunSets;
+    reportState();
   }
 
   /** Waits until all members have staged their input, and returns the commit timestamp. */
@@ -143,7 +172,8 @@ final class GroupMember implements AutoCloseable {
             load == null ? samples : null,
             load,
             abortReason == null ? stagedData : null,
-            abortReason);
+            abortReason,
+            runSets);
     reporter =
         Thread.ofPlatform().name("load-group").daemon().start(() -> reportUntilReplaced(newState));
   }
@@ -223,6 +253,9 @@ final class GroupMember implements AutoCloseable {
       chosenLoad.complete(load);
       reportState();
     }
+    if (newState.decision() != null && decision.complete(newState.decision())) {
+      reportRunSets(null);
+    }
     if (newState.timestamp() != 0) {
       hasEnded = true;
       timestamp.complete(newState.timestamp());
@@ -249,6 +282,7 @@ final class GroupMember implements AutoCloseable {
     failureListener.accept(failure);
     parsedState.completeExceptionally(failure);
     chosenLoad.completeExceptionally(failure);
+    decision.completeExceptionally(failure);
     timestamp.completeExceptionally(failure);
   }
 

@@ -9,12 +9,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -35,10 +37,12 @@ import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.QuadAddition;
+import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.SealedQuads;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.protocol.LoadMethods.StagingDecision;
 import org.nunatak.load.protocol.LoadMethods.TimelineState;
 import org.nunatak.load.service.ReplacementGuard;
 import org.nunatak.protocol.Futures;
@@ -71,6 +75,9 @@ final class LoadAttempt implements AutoCloseable {
 
   /** Whether {@link #retractingSession} was told that it has all quads with blank nodes. */
   private boolean hasSentAllBlankQuads;
+
+  /** Whether each session stages its own rows, which the replicas then merge. */
+  private boolean stagesSeparately;
 
   /** Identifies the history of the term IDs that this loader holds. */
   private long timelineOffset;
@@ -219,8 +226,13 @@ final class LoadAttempt implements AutoCloseable {
       }
       if (reservesGraphs && needsRetraction()) {
         // Other writers need not wait while the input is staged.
-        load = stageSessions(load, this::hasSentInput);
-        if (load == null || !hasSentInput()) {
+        stagesSeparately = true;
+        load = load != null ? load : beginLoad(this::hasSentInput);
+        if (load == null) {
+          continue;
+        }
+        stageSessions(load);
+        if (!hasSentInput()) {
           continue;
         }
         callAnySession(
@@ -230,12 +242,70 @@ final class LoadAttempt implements AutoCloseable {
       if (needsRetraction()) {
         retractGraphs(graphs.listReplacedGraphs());
       }
-      load = stageSessions(load, this::isComplete);
-      if (isComplete()) {
-        senders.forEach(DocumentSender::checkCoverage);
-        return collectStagedData();
+      load = load != null ? load : beginLoad(this::isComplete);
+      List<StagedData> stagedData = load == null ? null : stageLoad(load);
+      if (stagedData != null) {
+        return stagedData;
       }
     }
+  }
+
+  /** Returns null if a lost session must be replaced first. */
+  private @Nullable List<StagedData> stageLoad(GroupLoad load) {
+    phase = Phase.STAGING;
+    stagesSeparately |=
+        sessions.stagesEarly()
+            || (options.getLoaderCount() == 1 && sessions.listSessions().size() <= 1);
+    if (!stagesSeparately) {
+      switch (shareSessions(load)) {
+        case null -> {
+          return null;
+        }
+        case StagingDecision.Staged(List<StagedData> stagedData) -> {
+          senders.forEach(DocumentSender::checkCoverage);
+          // The retracting session holds the snapshot that the publication is validated against.
+          sessions.listSessions().stream()
+              .filter(session -> !session.equals(retractingSession))
+              .forEach(session -> Thread.startVirtualThread(session::close));
+          return stagedData;
+        }
+        case StagingDecision.Separate _ -> stagesSeparately = true;
+      }
+    }
+    stageSessions(load);
+    if (!isComplete()) {
+      return null;
+    }
+    senders.forEach(DocumentSender::checkCoverage);
+    senders.forEach(sender -> sender.checkPartSessions(session -> session.getStagedData() != null));
+    return collectStagedData();
+  }
+
+  /**
+   * Offers all sessions to the group's shuffle. Returns null if one is lost before the decision.
+   */
+  private @Nullable StagingDecision shareSessions(GroupLoad load) {
+    if (group.findDecision() != null) {
+      return group.findDecision();
+    }
+    CompletableFuture<?> sessionLoss = sessions.watchForLoss();
+    Map<RemoteSession, RunSetAddress> runSetsBySession = new ConcurrentHashMap<>();
+    runOnSessions(session -> {
+      RunSetAddress address = session.shareRuns(load);
+      if (address != null) {
+        runSetsBySession.put(session, address);
+      }
+    });
+    List<RemoteSession> currentSessions = sessions.listSessions();
+    if (!isComplete() || sessionLoss.isDone()) {
+      return null;
+    }
+    if (!runSetsBySession.keySet().containsAll(currentSessions)) {
+      return new StagingDecision.Separate();
+    }
+    senders.forEach(DocumentSender::checkCoverage);
+    senders.forEach(sender -> sender.checkPartSessions(runSetsBySession::containsKey));
+    return group.awaitDecision(List.copyOf(runSetsBySession.values()), sessionLoss);
   }
 
   /** The offset is 0 for a single loader that only adds, since no node uses its term IDs. */
@@ -278,21 +348,20 @@ final class LoadAttempt implements AutoCloseable {
     hasSentAllBlankQuads = false;
   }
 
-  /** Begins the load if {@code knownLoad} is null and it {@code isReady}. Returns it, or null. */
-  private @Nullable GroupLoad stageSessions(
-      @Nullable GroupLoad knownLoad, BooleanSupplier isReady) {
+  /** Sorts all sessions, and begins the load if it then {@code isReady}. Returns it, or null. */
+  private @Nullable GroupLoad beginLoad(BooleanSupplier isReady) {
     InputSamples inputSamples = new InputSamples();
-    if (knownLoad == null) {
-      runOnSessions(session -> addSamples(session, inputSamples));
-      if (!isReady.getAsBoolean()) {
-        return null;
-      }
-      phase = Phase.PREPARING;
+    runOnSessions(session -> addSamples(session, inputSamples));
+    if (!isReady.getAsBoolean()) {
+      return null;
     }
-    GroupLoad load = knownLoad != null ? knownLoad : group.awaitLoad(inputSamples.getSamples());
+    phase = Phase.PREPARING;
+    return group.awaitLoad(inputSamples.getSamples());
+  }
+
+  private void stageSessions(GroupLoad load) {
     phase = Phase.STAGING;
     runOnSessions(session -> session.stage(load));
-    return load;
   }
 
   /** Makes the parts of {@code session} outlast its node. The first call begins the load. */

@@ -12,6 +12,7 @@ import org.nunatak.load.protocol.DiskSpaceFailures;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
+import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.LoadMethods.Staging;
@@ -110,6 +111,18 @@ final class RemoteSession {
 
   @Nullable StagedData getStagedData() {
     return stagedData;
+  }
+
+  /**
+   * Returns null if the session is lost or its node refuses, as it does before cluster version 6.
+   */
+  @Nullable RunSetAddress shareRuns(GroupLoad load) {
+    try {
+      return call(LoadMethods.SHARE_SESSION, new Staging(getSessionId(), load), _ -> {});
+    } catch (StoreException _) {
+      // A refusal for any other reason is repeated when the session is staged.
+      return null;
+    }
   }
 
   void stage(GroupLoad load) {

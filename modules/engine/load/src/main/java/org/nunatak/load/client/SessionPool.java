@@ -63,6 +63,7 @@ final class SessionPool implements AutoCloseable {
   private String lastFailure = "";
   private @Nullable StoreException diskSpaceFailure;
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+  private CompletableFuture<Void> nextLoss = new CompletableFuture<>();
 
   /**
    * Prefers earlier {@code nodes}, and has at most {@code partLimit} parts in flight. {@code
@@ -176,6 +177,16 @@ final class SessionPool implements AutoCloseable {
     return cancellation;
   }
 
+  /** Returns a future that completes when a session is lost or all are cancelled. */
+  synchronized CompletableFuture<?> watchForLoss() {
+    nextLoss = new CompletableFuture<>();
+    return CompletableFuture.anyOf(nextLoss, cancellation);
+  }
+
+  synchronized boolean stagesEarly() {
+    return losses.stagesEarly();
+  }
+
   private int getPartCount(RemoteSession session) {
     return partCounts.getOrDefault(session, 0);
   }
@@ -282,6 +293,7 @@ final class SessionPool implements AutoCloseable {
 
   private synchronized void recordLoss(RemoteSession session, StoreException cause) {
     recordFailure(session.getConnection(), cause);
+    nextLoss.complete(null);
     if (session.isLost() && !cancellation.isDone()) {
       if (DiskSpaceFailures.isDiskSpaceFailure(cause)) {
         // Counting it as a loss could start early staging, which would use the remaining space.

@@ -6,17 +6,19 @@ import org.nunatak.load.parse.RdfSource;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.StoreException;
 
 /**
  * The requests of a loader to the nodes.
  *
  * <p>A loader opens a session on each node that it uses and sends it parts of its input. The node
- * parses and sorts them, and later stages them. A session lives in the node's memory: after any
- * failure the loader abandons it and sends its parts to another. The loaders of one load are a
- * group, which meets on one node to begin the load and to publish it. Each member repeats its whole
- * state in every {@link #SYNCHRONIZE} request, so any node can take over. While one does, two nodes
- * may host the group, so neither decides what the members must agree on: see {@link GroupLoad}.
+ * parses and sorts them. The group later merges the runs of all sessions; if that keeps failing,
+ * each session stages its own. A session lives in the node's memory: after any failure the loader
+ * abandons it and sends its parts to another. The loaders of one load are a group, which meets on
+ * one node to begin the load and to publish it. Each member repeats its whole state in every {@link
+ * #SYNCHRONIZE} request, so any node can take over. While one does, two nodes may host the group,
+ * so neither decides what the members must agree on: see {@link GroupLoad}.
  */
 public final class LoadMethods {
   public static final RpcMethod<Empty, NodeList> LIST_NODES =
@@ -77,6 +79,14 @@ public final class LoadMethods {
 
   public static final RpcMethod<Long, Samples> SORT_SESSION =
       RpcMethod.of("sort", Long.class, Samples.class);
+
+  /**
+   * Offers the current contents of a session to the load's shuffle. Refused before cluster version
+   * 6.
+   */
+  public static final RpcMethod<Staging, RunSetAddress> SHARE_SESSION =
+      RpcMethod.of("share", Staging.class, RunSetAddress.class);
+
   public static final RpcMethod<Staging, StagedData> STAGE_SESSION =
       RpcMethod.of("stage", Staging.class, StagedData.class);
   public static final RpcMethod<Long, Empty> CLOSE_SESSION =
@@ -181,7 +191,22 @@ public final class LoadMethods {
 
   public record Staging(long sessionId, GroupLoad load) {}
 
-  /** What one session has staged. Only nodes can decode it. */
+  /** Names the contents that a session had when it was shared. */
+  public record RunSetAddress(long nodeId, long runSetId) {}
+
+  /** Tells a loader that has shared its sessions how to go on. */
+  public sealed interface StagingDecision {
+    /**
+     * The input of all loaders is staged. The loader must report {@code stagedData}, which only
+     * shard 0 gets, as its own.
+     */
+    record Staged(List<StagedData> stagedData) implements StagingDecision {}
+
+    /** The loader must stage its sessions itself. */
+    record Separate() implements StagingDecision {}
+  }
+
+  /** What one session, or a shuffle of all sessions, has staged. Only nodes can decode it. */
   public record StagedData(byte[] content) {}
 
   /** One of the {@code count} loaders of the load {@code groupName}; {@code index} starts at 0. */
@@ -230,6 +255,8 @@ public final class LoadMethods {
    * @param load the first load that the loader was told of, which never changes
    * @param stagedData present once all input is staged
    * @param failure present if the loader has failed, which aborts the load
+   * @param runSets present while the loader waits for a {@link StagingDecision}; they hold its
+   *     whole input
    */
   public record MemberState(
       Membership membership,
@@ -240,7 +267,8 @@ public final class LoadMethods {
       @Nullable Samples samples,
       @Nullable GroupLoad load,
       @Nullable List<StagedData> stagedData,
-      @Nullable String failure) {}
+      @Nullable String failure,
+      @Since(6) @Nullable List<RunSetAddress> runSets) {}
 
   /**
    * The progress of a group.
@@ -252,6 +280,7 @@ public final class LoadMethods {
    * @param load present once its ranges are prepared for staging. The outcome says nothing about
    *     any other load
    * @param timestamp the commit timestamp, or 0 until the load is published
+   * @param decision only in the response to a report with {@code runSets}
    */
   public record GroupState(
       int joinedCount,
@@ -261,7 +290,21 @@ public final class LoadMethods {
       int matchingShard,
       @Nullable GroupLoad load,
       long timestamp,
-      @Nullable Failure failure) {}
+      @Nullable Failure failure,
+      @Since(6) @Nullable StagingDecision decision) {
+    public GroupState withDecision(StagingDecision newDecision) {
+      return new GroupState(
+          joinedCount,
+          parsedCount,
+          stagedCount,
+          baseSnapshot,
+          matchingShard,
+          load,
+          timestamp,
+          failure,
+          newDecision);
+    }
+  }
 
   public record Failure(StoreException.Code code, String message) {}
 

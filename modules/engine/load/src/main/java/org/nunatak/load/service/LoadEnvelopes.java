@@ -11,10 +11,14 @@ import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.load.encode.ProvisionalNodes;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
+import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.SealedQuads;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.protocol.LoadMethods.StagingDecision;
+import org.nunatak.load.protocol.LoadSummary;
+import org.nunatak.load.shuffle.ReceiptSequence;
 import org.nunatak.load.write.KeySampler;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Timeline;
@@ -26,12 +30,28 @@ import org.nunatak.storage.key.IndexOrder;
 
 /** Converts the parts of load messages that hold term IDs, for the loader of one user. */
 record LoadEnvelopes(LoadUser user, LoadCipher cipher, Supplier<Timeline> timeline) {
-  /** The content of {@link StagedData}. */
+  /**
+   * The content of {@link StagedData}.
+   *
+   * @param shuffledReceipts if present, this is the result of a shuffle, which has the whole load
+   */
   record StagedSegments(
       List<Receipt> receipts,
       @Nullable RetractionCheck check,
-      @Since(5) @Nullable LoadSummary summary) {
+      @Since(5) @Nullable LoadSummary summary,
+      @Since(6) @Nullable List<ReceiptSequence> shuffledReceipts) {
     private static final Codec<StagedSegments> CODEC = Codecs.of(StagedSegments.class);
+
+    List<Receipt> listReceipts() {
+      return shuffledReceipts == null
+          ? receipts
+          : shuffledReceipts.stream().flatMap(ReceiptSequence::streamReceipts).toList();
+    }
+
+    /** Returns the plaintext for {@link LoadEnvelopes#sealStagedData}. */
+    StagedData encodeData() {
+      return new StagedData(CODEC.encode(this));
+    }
 
     /** {@code data} must come from {@link LoadEnvelopes#unsealState}. */
     static StagedSegments decodeData(StagedData data) {
@@ -87,14 +107,24 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher, Supplier<Timeline> timeli
     return new Samples(List.of(), List.of(cipher.sealBytes("samples", content)));
   }
 
-  StagedData sealSegments(StagedSegments segments, GroupLoad load) {
-    return new StagedData(
-        cipher.sealBytes(getStagingPurpose(load), StagedSegments.CODEC.encode(segments)));
+  StagedData sealStagedData(StagedData data, GroupLoad load) {
+    return new StagedData(cipher.sealBytes(getStagingPurpose(load), data.content()));
+  }
+
+  /** Returns {@code state} as the loader may see it. */
+  GroupState sealState(GroupState state) {
+    return state.decision() instanceof StagingDecision.Staged(List<StagedData> stagedData)
+        ? state.withDecision(
+            new StagingDecision.Staged(
+                stagedData.stream()
+                    .map(data -> sealStagedData(data, requireNonNull(state.load())))
+                    .toList()))
+        : state;
   }
 
   /** Returns {@code state} in plaintext, apart from its graph IDs, which a group only compares. */
   MemberState unsealState(MemberState state) {
-    if (state.stagedData() != null && state.load() == null) {
+    if ((state.stagedData() != null || state.runSets() != null) && state.load() == null) {
       // Such a report could start the publication without the check of the load's signature.
       throw new StoreException(
           StoreException.Code.INVALID_INPUT, "the report has staged data, but names no load");
@@ -112,7 +142,8 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher, Supplier<Timeline> timeli
             : state.stagedData().stream()
                 .map(data -> unsealStagedData(data, requireNonNull(state.load())))
                 .toList(),
-        state.failure());
+        state.failure(),
+        state.runSets());
   }
 
   /** With keys of its own choice, a user could choose where ranges are split. */

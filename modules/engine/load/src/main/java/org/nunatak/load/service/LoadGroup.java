@@ -27,6 +27,8 @@ import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
+import org.nunatak.load.protocol.LoadMethods.StagingDecision;
+import org.nunatak.load.protocol.LoadSummary;
 import org.nunatak.load.service.LoadEnvelopes.StagedSegments;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
@@ -39,8 +41,9 @@ import org.nunatak.shacl.ShapeService;
 
 /**
  * The loaders of one load. It begins the load once all have sorted their input, or one asks for it,
- * and publishes it once all have staged theirs. It holds nothing that the members do not repeat, so
- * it may be lost at any time, and it yields to the {@link GroupLoad} that they report. Thread-safe.
+ * stages what they have shared, and publishes it once all have reported staged data. It holds
+ * nothing that the members do not repeat, so it may be lost at any time, and it yields to the
+ * {@link GroupLoad} that they report. Thread-safe.
  */
 final class LoadGroup {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
@@ -51,6 +54,7 @@ final class LoadGroup {
   private final BulkCommits commits;
   private final TimelineService timelines;
   private final SnapshotPins baseSnapshots;
+  private final GroupShuffle shuffle;
   private final Duration memberTimeout;
   private final int memberCount;
   private final String user;
@@ -102,6 +106,7 @@ final class LoadGroup {
     timelines = gateway.getTimelines();
     commits = gateway.getBulkCommits();
     baseSnapshots = new SnapshotPins(gateway);
+    shuffle = new GroupShuffle(gateway, memberCount, this::endPolls);
     this.memberCount = memberCount;
     this.memberTimeout = memberTimeout;
   }
@@ -116,6 +121,7 @@ final class LoadGroup {
     Membership membership = state.membership();
     checkMembership(membership);
     boolean hadBaseSnapshot = getBaseSnapshot() != 0;
+    int stagedCount = getStagedData().size();
     if (state.load() != null) {
       chooseLoad(state.load(), membership);
     }
@@ -128,10 +134,11 @@ final class LoadGroup {
     } else if (abortCause == null && timestamp == 0 && failure == null) {
       continuePublication(state);
     }
-    if (!hadBaseSnapshot && getBaseSnapshot() != 0) {
+    if ((!hadBaseSnapshot && getBaseSnapshot() != 0) || getStagedData().size() > stagedCount) {
       notifyAll();
     } else if (timestamp == 0
         && failure == null
+        && findDecision(state) == null
         && Objects.equals(getOfferedLoad(membership), state.load())) {
       awaitChange();
       checkNotReleased();
@@ -144,7 +151,14 @@ final class LoadGroup {
         findFirstReplacingShard(),
         getOfferedLoad(membership),
         timestamp,
-        failure);
+        failure,
+        findDecision(state));
+  }
+
+  private @Nullable StagingDecision findDecision(MemberState state) {
+    return state.runSets() == null
+        ? null
+        : shuffle.findDecision(state.membership().index(), statesByShard);
   }
 
   /** A loader that has staged its input no longer replaces the session that holds the snapshot. */
@@ -272,7 +286,8 @@ final class LoadGroup {
               null,
               state.load(),
               state.stagedData(),
-              null));
+              null,
+              state.runSets()));
     }
     if (state.samples() != null && sampledMembers.add(shard)) {
       sampler.addSamples(state.samples().samples());
@@ -283,10 +298,13 @@ final class LoadGroup {
     String problem = findProblem(state);
     List<InputSummary> inputs = getInputs();
     String refusal = inputs.size() == memberCount ? ReplacementGuard.findRefusal(inputs) : null;
+    StoreException shuffleRefusal = shuffle.getRefusal();
     if (problem != null) {
       startAbort(new StoreException(StoreException.Code.CANCELLED, problem));
     } else if (refusal != null) {
       startAbort(new StoreException(StoreException.Code.INVALID_INPUT, refusal));
+    } else if (shuffleRefusal != null) {
+      startAbort(shuffleRefusal);
     } else if (commit == null) {
       boolean requestsEarlyStart = state.samples() != null && state.input() == null;
       if (statesByShard.size() == memberCount
@@ -295,7 +313,10 @@ final class LoadGroup {
       }
     } else if (getStagedData().size() == memberCount) {
       isEnding = true;
+      shuffle.cancelShuffle();
       publishLoad(commit, listStagedSessions(), readableGraphs);
+    } else if (isLoadChosen) {
+      shuffle.updateMembers(requireNonNull(load).loadId(), statesByShard.values());
     }
   }
 
@@ -352,6 +373,7 @@ final class LoadGroup {
       return;
     }
     isEnding = true;
+    shuffle.cancelShuffle();
     refuseConfirmations();
     baseSnapshots.releaseSnapshots();
     if (error == null) {
@@ -384,7 +406,10 @@ final class LoadGroup {
   /** Returns each session with segments once, however often the reports repeat it. */
   private List<StagedSegments> listStagedSessions() {
     Set<List<Receipt>> seenReceipts = new HashSet<>();
-    return getStagedData().stream()
+    List<List<StagedData>> reports = getStagedData();
+    // Another group may have told a member to stage rows that the shuffle also has.
+    return reports.stream()
+        .limit(!reports.isEmpty() && GroupShuffle.isWholeLoad(reports.getFirst()) ? 1 : memberCount)
         .flatMap(List::stream)
         .map(StagedSegments::decodeData)
         .filter(session -> session.receipts().isEmpty() || seenReceipts.add(session.receipts()))
@@ -430,6 +455,7 @@ final class LoadGroup {
   /** Leaves the load to another node, or to the leader's timeout. */
   synchronized void releaseLoad() {
     isReleased = true;
+    shuffle.cancelShuffle();
     baseSnapshots.releaseSnapshots();
     if (commit != null) {
       commit.releaseLoad();
@@ -450,7 +476,8 @@ final class LoadGroup {
 
   private void publishLoad(
       BulkCommit commit, List<StagedSegments> stagedData, GraphScope readableGraphs) {
-    List<Receipt> receipts = stagedData.stream().flatMap(data -> data.receipts().stream()).toList();
+    List<Receipt> receipts =
+        stagedData.stream().flatMap(data -> data.listReceipts().stream()).toList();
     List<RetractionCheck> checks =
         stagedData.stream().map(StagedSegments::check).filter(Objects::nonNull).toList();
     // If all replaced graphs were empty, no commit can collide with the load.
@@ -480,6 +507,7 @@ final class LoadGroup {
 
   private void startAbort(StoreException cause) {
     isEnding = true;
+    shuffle.cancelShuffle();
     abortCause = cause;
     if (commit == null) {
       setOutcome(null, null, cause);

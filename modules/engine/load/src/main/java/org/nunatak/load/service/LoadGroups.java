@@ -79,15 +79,18 @@ final class LoadGroups implements AutoCloseable {
       signer.checkLoad(state.load(), user);
     }
 
+    LoadEnvelopes envelopes = signer.createEnvelopes(user);
     Report report =
         new Report(
-            signer.createEnvelopes(user).unsealState(state),
+            envelopes.unsealState(state),
             user.name(),
             user.access().writable(),
             user.access().readable());
-    if (state.membership().count() == 1) {
-      return handleReport(report);
-    }
+    return envelopes.sealState(
+        state.membership().count() == 1 ? handleReport(report) : forwardReport(report));
+  }
+
+  private GroupState forwardReport(Report report) {
     Peer leader = gateway.getLeaderTracker().getLeader();
     if (leader == null) {
       throw createRefusal();

@@ -26,6 +26,7 @@ import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.RequestFrames;
+import org.nunatak.load.shuffle.ShuffleServer;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.ReplicaDiskSpace;
@@ -79,6 +80,7 @@ public final class LoadService implements AutoCloseable {
   private final Map<String, Binding<?, ?>> bindings = new TreeMap<>();
   private final Map<SessionKey, LoadSession> sessions = new ConcurrentHashMap<>();
   private final LoadGroups groups;
+  private final ShuffleServer shuffleServer;
   private final LoadSigner signer;
   private volatile long lastReadyNanos = System.nanoTime();
 
@@ -102,6 +104,7 @@ public final class LoadService implements AutoCloseable {
     this.timeout = timeout;
     gateway = writers.getGateway();
     retractionCounter = new RetractionCounter(gateway);
+    shuffleServer = new ShuffleServer(writers);
     groups = new LoadGroups(writers, timeout, this::isPartitioned, signer);
     bindMethods();
     timer.scheduleWithFixedDelay(
@@ -169,6 +172,7 @@ public final class LoadService implements AutoCloseable {
         LoadMethods.SORT_SESSION,
         (sessionId, _, user) ->
             signer.createEnvelopes(user).sealSamples(getSession(sessionId, user).sort()));
+    bind(LoadMethods.SHARE_SESSION, (request, _, user) -> shareSession(request, user));
     bind(LoadMethods.STAGE_SESSION, (request, _, user) -> stageSession(request, user));
     bind(
         LoadMethods.CLOSE_SESSION,
@@ -176,12 +180,26 @@ public final class LoadService implements AutoCloseable {
     bind(LoadMethods.SYNCHRONIZE, (state, _, user) -> groups.synchronize(state, user));
   }
 
+  private LoadMethods.RunSetAddress shareSession(LoadMethods.Staging request, LoadUser user) {
+    if (gateway.getTransport().getClusterVersion().getActiveVersion() < 6) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, "a shuffle needs cluster version 6");
+    }
+    signer.checkLoad(request.load(), user);
+    return new LoadMethods.RunSetAddress(
+        gateway.getNodeId(),
+        getSession(request.sessionId(), user)
+            .shareRuns(request.load().loadId(), user.access(), shuffleServer));
+  }
+
   private LoadMethods.StagedData stageSession(LoadMethods.Staging request, LoadUser user) {
     signer.checkLoad(request.load(), user);
     return signer
         .createEnvelopes(user)
-        .sealSegments(
-            getSession(request.sessionId(), user).stage(request.load().loadId(), user.access()),
+        .sealStagedData(
+            getSession(request.sessionId(), user)
+                .stage(request.load().loadId(), user.access())
+                .encodeData(),
             request.load());
   }
 
@@ -399,6 +417,7 @@ public final class LoadService implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     retractionCounter.close();
+    shuffleServer.close();
     groups.close();
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
   }

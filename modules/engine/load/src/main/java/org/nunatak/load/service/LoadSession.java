@@ -31,8 +31,11 @@ import org.nunatak.load.protocol.LoadMethods.BlankQuads;
 import org.nunatak.load.protocol.LoadMethods.Part;
 import org.nunatak.load.protocol.LoadMethods.PartResult;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
+import org.nunatak.load.protocol.LoadSummary;
 import org.nunatak.load.protocol.TextDigest;
 import org.nunatak.load.service.LoadEnvelopes.StagedSegments;
+import org.nunatak.load.shuffle.SharedRuns;
+import org.nunatak.load.shuffle.ShuffleServer;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.DocumentEncoder;
@@ -98,6 +101,7 @@ final class LoadSession implements AutoCloseable {
   /** Keeps the retracted versions readable until the load is validated. */
   private @Nullable Snapshot retractionSnapshot;
 
+  private @Nullable SharedRuns sharedRuns;
   private boolean isClosed;
   private long lastPartId;
 
@@ -336,18 +340,54 @@ final class LoadSession implements AutoCloseable {
   }
 
   StagedSegments stage(long stagedLoadId, GraphAccess access) {
-    recordGrants(access);
-    beginStaging(stagedLoadId);
-    writeBlankQuads();
-    Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
+    prepareStaging(stagedLoadId, access);
+    replaceSharedRuns(null);
     StagedSegments segments =
         new StagedSegments(
             writer.stage(stagedLoadId),
             writer.getRetractionCheck(getBaseSnapshot()),
-            createSummary());
+            createSummary(),
+            null);
     phase = "staged";
     writer.close();
     return segments;
+  }
+
+  /** Returns the ID of the {@link SharedRuns}, which replace those of an earlier call. */
+  long shareRuns(long stagedLoadId, GraphAccess access, ShuffleServer server) {
+    prepareStaging(stagedLoadId, access);
+    SharedRuns shared =
+        server.shareRuns(
+            stagedLoadId,
+            writer,
+            () ->
+                new SharedRuns.Metadata(
+                    writer.getRetractionCheck(getBaseSnapshot()), createSummary()));
+    replaceSharedRuns(shared);
+    return shared.getRunSetId();
+  }
+
+  private void prepareStaging(long stagedLoadId, GraphAccess access) {
+    recordGrants(access);
+    beginStaging(stagedLoadId);
+    writeBlankQuads();
+    Futures.await(gateway.getBulkCommits().awaitRanges(stagedLoadId));
+  }
+
+  private synchronized void replaceSharedRuns(@Nullable SharedRuns newRuns) {
+    if (sharedRuns != null) {
+      sharedRuns.close();
+    }
+    sharedRuns = newRuns;
+    if (isClosed && newRuns != null) {
+      newRuns.close();
+    }
+  }
+
+  private synchronized long countStagedRows() {
+    return sharedRuns == null
+        ? writer.getStagedRowCount()
+        : (long) (sharedRuns.getReadFraction() * writer.getSortedRowCount());
   }
 
   private LoadSummary createSummary() {
@@ -410,7 +450,7 @@ final class LoadSession implements AutoCloseable {
 
   SessionProgress getProgress(boolean isPartitioned, int nodeSessionCount) {
     return new SessionProgress(
-        writer.getSortedRowCount(), writer.getStagedRowCount(), isPartitioned, nodeSessionCount);
+        writer.getSortedRowCount(), countStagedRows(), isPartitioned, nodeSessionCount);
   }
 
   LoadStatus getStatus() {
@@ -439,6 +479,7 @@ final class LoadSession implements AutoCloseable {
   public synchronized void close() {
     partDeadlines.forEach(Deadline::cancel);
     openPartsById.values().forEach(StreamedPart::close);
+    replaceSharedRuns(null);
     writer.close();
     blankQuads.close();
     memory.close();

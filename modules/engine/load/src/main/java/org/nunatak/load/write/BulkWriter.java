@@ -213,16 +213,29 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private List<Receipt> stage(long loadId, Deadline deadline) {
-    List<RunFile.Run> sortedRuns;
-    // The sort of a concurrent add may have written the runs of only some index orders.
-    synchronized (this) {
-      finishSorting();
-      sortedRuns = List.copyOf(runs);
-    }
+    List<RunFile.Run> sortedRuns = listCompleteRuns();
     return sortedRuns.isEmpty()
         ? List.of()
-        : new RunMerger(node, file, deadline, isClosed::get, stagedRowCount::add)
-            .stageRuns(loadId, sortedRuns, sampler);
+        : createMerger(deadline).stageRuns(loadId, sortedRuns, sampler);
+  }
+
+  /**
+   * Returns all quads so far, for merging with those of other writers. The caller closes the
+   * result.
+   */
+  public SortedRuns openRuns() {
+    checkOpen();
+    return createMerger(Deadline.createUnlimited()).openRuns(listCompleteRuns());
+  }
+
+  /** Without the lock, the sort of a concurrent add may have written only some index orders. */
+  private synchronized List<RunFile.Run> listCompleteRuns() {
+    sortPendingQuads();
+    return List.copyOf(runs);
+  }
+
+  private RunMerger createMerger(Deadline deadline) {
+    return new RunMerger(node, file, deadline, isClosed::get, stagedRowCount::add);
   }
 
   /** Returns the condition for publishing, or null without retractions and replaced graphs. */

@@ -38,8 +38,14 @@ public final class BulkWriters implements AutoCloseable {
   private static final int MIN_RUN_QUAD_COUNT = 4096;
   private static final int QUAD_BYTES = IndexOrder.COLUMN_COUNT * Long.BYTES;
 
-  /** The unsorted quads of all writers together fill at most this many runs. */
-  private static final int PENDING_RUN_COUNT = 2;
+  /** The unsorted quads of all writers together may fill at least this many runs. */
+  private static final int MIN_PENDING_RUN_COUNT = 2;
+
+  /** A merge of this many runs is permitted with any memory limit. */
+  static final int MIN_MERGE_WIDTH_LIMIT = 512;
+
+  /** Twice the block buffers of one run in a merge, since pages take the other half. */
+  private static final int MERGE_BYTES_PER_RUN = 32 << 10;
 
   private static final int SERVING_MERGE_THREAD_COUNT = 2;
 
@@ -51,6 +57,7 @@ public final class BulkWriters implements AutoCloseable {
   private final DocumentEncoder documentEncoder;
   private final int sorterCount;
   private final int runQuadCount;
+  private final long totalPendingQuadLimit;
   private final ExecutorService sortExecutor;
   private final ExecutorService mergeExecutor;
   private final Semaphore sortPermits;
@@ -80,12 +87,15 @@ public final class BulkWriters implements AutoCloseable {
     sorterCount = Math.clamp(Math.min(Math.ceilDiv(coreCount, 3), memoryByteLimit >> 25), 1, 8);
     long bytesPerQuad =
         (long) sorterCount * (QuadSorter.BYTES_PER_QUAD + QUAD_BYTES)
-            + PENDING_RUN_COUNT * QUAD_BYTES;
+            + MIN_PENDING_RUN_COUNT * QUAD_BYTES;
     runQuadCount =
         Math.clamp(
             memoryByteLimit * 2 / 3 / bytesPerQuad,
             MIN_RUN_QUAD_COUNT,
             SegmentEncoder.TARGET_ROW_COUNT);
+    totalPendingQuadLimit =
+        (long) MIN_PENDING_RUN_COUNT * runQuadCount
+            + Math.max(0, memoryByteLimit * 2 / 3 - bytesPerQuad * runQuadCount) / QUAD_BYTES;
     sortPermits = new Semaphore(sorterCount, true);
     sortExecutor = LoadThreads.createPool("load-sort-", sorterCount);
     mergeExecutor = LoadThreads.createPool("load-merge-", getMergerCount());
@@ -120,7 +130,7 @@ public final class BulkWriters implements AutoCloseable {
   }
 
   /** Blocks until the scheduler permits merging {@code rowCount} rows of one order. */
-  void acquireMergedRows(long rowCount) {
+  public void acquireMergedRows(long rowCount) {
     workAccount.acquireNanos(rowCount * NANOS_PER_MERGED_ROW);
   }
 
@@ -140,9 +150,7 @@ public final class BulkWriters implements AutoCloseable {
   /** Returns the number of unsorted quads at which a writer must sort them. */
   int getPendingQuadLimit() {
     return Math.clamp(
-        PENDING_RUN_COUNT * runQuadCount / Math.max(1, rateShares.size()),
-        MIN_RUN_QUAD_COUNT,
-        runQuadCount);
+        totalPendingQuadLimit / Math.max(1, rateShares.size()), MIN_RUN_QUAD_COUNT, runQuadCount);
   }
 
   /** Waits for an idle sorter and then runs {@code task} with it in the background. */
@@ -152,7 +160,18 @@ public final class BulkWriters implements AutoCloseable {
         .whenComplete((_, _) -> sortPermits.release());
   }
 
-  int getMergerCount() {
+  /** Returns the number of runs that one merge may read at a time. */
+  int getMergeWidthLimit() {
+    return Math.clamp(
+        getMergerBytes() / MERGE_BYTES_PER_RUN, MIN_MERGE_WIDTH_LIMIT, Integer.MAX_VALUE);
+  }
+
+  /** Returns the memory of one merge, which sorting no longer needs by then. */
+  public long getMergerBytes() {
+    return memoryByteLimit * 2 / 3 / getMergerCount();
+  }
+
+  public int getMergerCount() {
     return Math.clamp(memoryByteLimit >> 24, 1, Runtime.getRuntime().availableProcessors());
   }
 
@@ -164,7 +183,7 @@ public final class BulkWriters implements AutoCloseable {
         : SystemEnvironment.BACKGROUND_THREAD_COUNT - 1;
   }
 
-  Executor getMergeExecutor() {
+  public Executor getMergeExecutor() {
     return mergeExecutor;
   }
 
@@ -181,7 +200,8 @@ public final class BulkWriters implements AutoCloseable {
   private synchronized void updateShares() {
     double sum = rateShares.values().stream().mapToDouble(Double::doubleValue).sum();
     double rateShare = sum == 0 ? 1 : Math.min(1, sum);
-    int nanosPerQuad = NANOS_PER_ADDED_QUAD + IndexOrder.values().length * NANOS_PER_MERGED_ROW;
+    // Each row is merged on the node that has sorted it, and then with the rows of other nodes.
+    int nanosPerQuad = NANOS_PER_ADDED_QUAD + 2 * IndexOrder.values().length * NANOS_PER_MERGED_ROW;
     workAccount.setGuaranteedCores(rateShare * guaranteedRate * nanosPerQuad / 1e9);
     account.forceSetBytes(rateShares.isEmpty() ? 0 : memoryByteLimit);
   }

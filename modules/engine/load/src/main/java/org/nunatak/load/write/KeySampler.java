@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import org.nunatak.storage.key.Key;
 
 /** A bounded, weighted sample of the keys of each index order. Thread-safe. */
 public final class KeySampler {
@@ -33,8 +35,26 @@ public final class KeySampler {
         .toList();
   }
 
+  /**
+   * Cuts a whole keyspace into up to {@code countLimit} spans of about equal weight, or none if it
+   * has no samples.
+   */
+  public synchronized List<Span> splitKeyspace(Keyspace keyspace, int countLimit) {
+    List<KeySample> quantiles = getQuantiles(keyspace, countLimit);
+    List<Span> spans = new ArrayList<>();
+    Key start = Key.MIN;
+    for (int index = 1; index <= quantiles.size(); index++) {
+      Key end = index == quantiles.size() ? Key.MAX : quantiles.get(index).key();
+      if (end.compareTo(start) > 0) {
+        spans.add(Span.of(keyspace, start, end));
+        start = end;
+      }
+    }
+    return spans;
+  }
+
   /** Combines neighbouring samples into up to {@code countLimit} of about equal weight. */
-  synchronized List<KeySample> getQuantiles(Keyspace keyspace, int countLimit) {
+  private List<KeySample> getQuantiles(Keyspace keyspace, int countLimit) {
     List<KeySample> samples = new ArrayList<>(samplesByKeyspace.getOrDefault(keyspace, List.of()));
     samples.sort(Comparator.comparing(KeySample::key));
     long step = samples.stream().mapToLong(KeySample::byteCount).sum() / countLimit + 1;

@@ -8,11 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.load.protocol.DiskSpaceFailures;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.DiskFile;
-import org.nunatak.runtime.MappedFile;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
-import org.nunatak.storage.key.KeyInterval;
-import org.nunatak.storage.read.SegmentReader;
 
 /**
  * A scratch file of sorted runs, each a sequence of segments that do not overlap. It is not synced,
@@ -23,32 +20,6 @@ final class RunFile implements AutoCloseable {
   record Extent(long offset, int length, Key firstKey, Key lastKey) {}
 
   record Run(IndexOrder order, List<Extent> extents) {}
-
-  /** The runs that were complete when it was opened. */
-  static final class View implements AutoCloseable {
-    private final MappedFile file;
-
-    private View(MappedFile file) {
-      this.file = file;
-    }
-
-    SegmentReader mergeRuns(List<Run> runs, KeyInterval interval) {
-      return new SegmentReader(
-          runs.stream()
-              .flatMap(run -> run.extents().stream())
-              .filter(extent ->
-                  extent.firstKey.compareTo(interval.end()) < 0
-                      && extent.lastKey.compareTo(interval.start()) >= 0)
-              .map(extent -> file.getMemory().asSlice(extent.offset, extent.length))
-              .toList(),
-          interval);
-    }
-
-    @Override
-    public void close() {
-      file.close();
-    }
-  }
 
   private final Disk directory;
   private final String name;
@@ -71,8 +42,9 @@ final class RunFile implements AutoCloseable {
     return new Extent(offset, segment.length, firstKey, lastKey);
   }
 
-  View openView() {
-    return new View(directory.mapFile(name));
+  /** Maps {@code runs}, which must be complete. */
+  SortedRuns mapRuns(List<Run> runs) {
+    return new SortedRuns(directory.mapFile(name), runs);
   }
 
   @Override

@@ -5,7 +5,7 @@ import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.SegmentReader;
 import org.nunatak.storage.segment.SegmentEncoder;
 
-/** Cuts the rows of a merge into segments of bounded size that end at given boundaries. */
+/** Cuts ascending rows into segments of bounded size that end at given boundaries. */
 final class SegmentCutter {
   /** Receives a segment that crosses no boundary. */
   @FunctionalInterface
@@ -13,44 +13,75 @@ final class SegmentCutter {
     void acceptSegment(byte[] segment, int rowCount, Key firstKey, Key lastKey);
   }
 
-  private SegmentCutter() {}
+  private final UnaryOperator<Key> findBoundary;
+  private final SegmentConsumer consumer;
+  private final SegmentEncoder encoder = new SegmentEncoder();
+  private Key firstKey = Key.MIN;
+  private Key boundary = Key.MIN;
+  private long lastFirst;
+  private long lastSecond;
+  private long lastThird;
+  private long lastFourth;
 
-  /** Encodes all rows of {@code reader}. {@code findBoundary} returns the next one after a key. */
-  static void cutSegments(
-      SegmentReader reader, UnaryOperator<Key> findBoundary, SegmentConsumer consumer) {
-    SegmentEncoder encoder = new SegmentEncoder();
-    boolean hasRow = reader.next();
-    while (hasRow) {
-      Key firstKey = reader.getKey();
-      Key boundary = findBoundary.apply(firstKey);
-      long first;
-      long second;
-      long third;
-      long fourth;
-      boolean isSameKey;
-      do {
-        first = reader.getColumn(0);
-        second = reader.getColumn(1);
-        third = reader.getColumn(2);
-        fourth = reader.getColumn(3);
-        encoder.add(first, second, third, fourth, reader.isRetraction());
+  /** {@code findBoundary} returns the next boundary after a key. */
+  SegmentCutter(UnaryOperator<Key> findBoundary, SegmentConsumer consumer) {
+    this.findBoundary = findBoundary;
+    this.consumer = consumer;
+  }
+
+  /**
+   * Adds the rows of {@code reader}, whose keys must exceed all earlier ones.
+   *
+   * @param omitsUnchanged whether to omit the keys that are both added and retracted
+   */
+  void addRows(SegmentReader reader, boolean omitsUnchanged) {
+    for (boolean hasRow = reader.next(); hasRow; ) {
+      long first = reader.getColumn(0);
+      long second = reader.getColumn(1);
+      long third = reader.getColumn(2);
+      long fourth = reader.getColumn(3);
+      boolean isRetraction = reader.isRetraction();
+      hasRow = reader.next();
+      // The add and the retraction of one key stay in one segment.
+      boolean isPair = hasRow && !reader.isNewKey();
+      if (isPair) {
         hasRow = reader.next();
-        // The add and the retraction of one key stay together.
-        isSameKey =
-            hasRow
-                && reader.isRetraction()
-                && reader.getKey().equals(new Key(first, second, third, fourth));
-      } while (isSameKey
-          || (hasRow
-              && encoder.getRowCount() < SegmentEncoder.TARGET_ROW_COUNT
-              && isBefore(reader, boundary)));
-      int rowCount = encoder.getRowCount();
-      consumer.acceptSegment(
-          encoder.finish(), rowCount, firstKey, new Key(first, second, third, fourth));
+      }
+      if (!(isPair && omitsUnchanged)) {
+        startKey(first, second, third, fourth);
+        encoder.add(first, second, third, fourth, isRetraction);
+        if (isPair) {
+          encoder.add(first, second, third, fourth, true);
+        }
+      }
     }
   }
 
-  private static boolean isBefore(SegmentReader reader, Key boundary) {
-    return reader.getColumn(0) < boundary.first() || reader.getKey().compareTo(boundary) < 0;
+  private void startKey(long first, long second, long third, long fourth) {
+    if (encoder.getRowCount() >= SegmentEncoder.TARGET_ROW_COUNT
+        || (first >= boundary.first()
+            && new Key(first, second, third, fourth).compareTo(boundary) >= 0)) {
+      finishSegment();
+    }
+    if (encoder.getRowCount() == 0) {
+      firstKey = new Key(first, second, third, fourth);
+      boundary = findBoundary.apply(firstKey);
+    }
+    lastFirst = first;
+    lastSecond = second;
+    lastThird = third;
+    lastFourth = fourth;
+  }
+
+  /** Passes the rows since the last segment, if any, to the consumer. */
+  void finishSegment() {
+    int rowCount = encoder.getRowCount();
+    if (rowCount > 0) {
+      consumer.acceptSegment(
+          encoder.finish(),
+          rowCount,
+          firstKey,
+          new Key(lastFirst, lastSecond, lastThird, lastFourth));
+    }
   }
 }

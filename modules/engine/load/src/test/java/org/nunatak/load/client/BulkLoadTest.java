@@ -459,7 +459,7 @@ class BulkLoadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"part", "sort", "stage"})
+  @ValueSource(strings = {"part", "sort", "share"})
   void survivesTheDeathOfTheEndpoint(String lastMethodName) {
     cluster.setRequestListener((nodeIndex, methodName) -> {
       if (nodeIndex == 0 && methodName.equals(lastMethodName)) {
@@ -505,7 +505,7 @@ class BulkLoadTest {
   @Test
   void aGroupSurvivesTheDeathOfItsCoordinator() {
     cluster.setRequestListener((_, methodName) -> {
-      if (methodName.equals("stage")) {
+      if (methodName.equals("share")) {
         cluster.stopNode(0);
       }
     });

@@ -24,7 +24,7 @@ final class GroupMemberTest {
     CompletableFuture<GroupState> response = connection.responses.take();
 
     member.close();
-    response.complete(new GroupState(2, 0, 0, 0, 0, null, 0, null));
+    response.complete(new GroupState(2, 0, 0, 0, 0, null, 0, null, null));
 
     assertThat(connection.responses.poll(500, TimeUnit.MILLISECONDS)).isNull();
   }

@@ -13,13 +13,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.load.TestCluster;
 import org.nunatak.load.client.LoadProgress.Phase;
 import org.nunatak.load.protocol.LoadMethods;
@@ -131,10 +136,15 @@ class LoadFaultTest {
     return switch (phase) {
       case PARSING -> methodName.equals(LoadMethods.SEND_PART.name());
       case PREPARING -> matchesState(methodName, response, state -> state.load() != null);
-      case STAGING -> methodName.equals(LoadMethods.STAGE_SESSION.name());
+      case STAGING -> isStagingRequest(methodName);
       case COMMITTING ->
           matchesState(methodName, response, state -> state.stagedCount() == loaderCount);
     };
+  }
+
+  private static boolean isStagingRequest(String methodName) {
+    return methodName.equals(LoadMethods.STAGE_SESSION.name())
+        || methodName.equals(LoadMethods.SHARE_SESSION.name());
   }
 
   private void injectFault(Fault fault, int nodeIndex) {
@@ -188,6 +198,62 @@ class LoadFaultTest {
     assertThat(isInjected).isTrue();
     assertThat(cluster.readGraph(getFollowerIndex(1), GRAPH))
         .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void allStageSeparatelyIfANodeOfThePreviousReleaseRefusesToShare(int refusingIndex)
+      throws Exception {
+    Set<Integer> stagingIndexes = ConcurrentHashMap.newKeySet();
+    cluster.setRequestListener((nodeIndex, methodName) -> {
+      if (nodeIndex == refusingIndex && methodName.equals(LoadMethods.SHARE_SESSION.name())) {
+        throw new StoreException(StoreException.Code.INVALID_INPUT, "no such route");
+      }
+      if (methodName.equals(LoadMethods.STAGE_SESSION.name())) {
+        stagingIndexes.add(nodeIndex);
+      }
+    });
+    runTwoShards();
+    assertThat(stagingIndexes).containsExactlyInAnyOrder(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void commitsAlthoughSharedSessionsAreLost(int lossCount) throws Exception {
+    AtomicInteger remainingLossCount = new AtomicInteger(lossCount);
+    AtomicBoolean hasStagedSeparately = new AtomicBoolean();
+    Map<Integer, Long> sessionIdsByNode = new ConcurrentHashMap<>();
+    cluster.setResponseListener((nodeIndex, methodName, response) -> {
+      if (methodName.equals(LoadMethods.OPEN_SESSION.name())) {
+        sessionIdsByNode.put(
+            nodeIndex, LoadMethods.OPEN_SESSION.responseCodec().decode(response).sessionId());
+      } else if (methodName.equals(LoadMethods.SHARE_SESSION.name())
+          && remainingLossCount.getAndDecrement() > 0) {
+        cluster
+            .connect(nodeIndex)
+            .call(LoadMethods.CLOSE_SESSION, sessionIdsByNode.get(nodeIndex), Duration.ZERO);
+      } else if (methodName.equals(LoadMethods.STAGE_SESSION.name())) {
+        hasStagedSeparately.set(true);
+      }
+    });
+    runTwoShards();
+    assertThat(remainingLossCount).hasValueLessThanOrEqualTo(0);
+    assertThat(hasStagedSeparately.get()).isEqualTo(lossCount > 1);
+  }
+
+  private void runTwoShards() throws Exception {
+    List<Future<BulkLoad.Result>> results = new ArrayList<>();
+    for (int shard = 0; shard < 2; shard++) {
+      results.add(
+          startLoader(
+              shard,
+              new Membership("night", shard, 2),
+              false,
+              openText("<u:s> <u:p> <u:o%d> .".formatted(shard))));
+    }
+    assertThat(results.getFirst().get().timestamp()).isEqualTo(results.getLast().get().timestamp());
+    assertThat(cluster.readGraph(2, GRAPH))
+        .containsExactlyInAnyOrder("<u:s> <u:p> <u:o0>", "<u:s> <u:p> <u:o1>");
   }
 
   @Test
@@ -300,7 +366,7 @@ class LoadFaultTest {
           methodName, response, state -> state.stagedCount() == 1 && state.joinedCount() == 2)) {
         firstStaged.countDown();
       } else if (nodeIndex == getFollowerIndex(1)
-          && methodName.equals(LoadMethods.STAGE_SESSION.name())) {
+          && matchesState(methodName, response, state -> state.decision() != null)) {
         CompletableFuture.anyOf(nodeStop, testEnd).join();
       }
     });
@@ -349,7 +415,7 @@ class LoadFaultTest {
   void aNewLeaderRefusesARestartedShard() throws Exception {
     CountDownLatch staging = new CountDownLatch(2);
     cluster.setRequestListener((_, methodName) -> {
-      if (methodName.equals(LoadMethods.STAGE_SESSION.name()) && staging.getCount() > 0) {
+      if (isStagingRequest(methodName) && staging.getCount() > 0) {
         staging.countDown();
         // Neither of the first two processes learns that it has staged its input.
         testEnd.join();

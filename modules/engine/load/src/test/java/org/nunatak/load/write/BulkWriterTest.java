@@ -64,7 +64,7 @@ class BulkWriterTest {
 
   @Test
   void mergesMoreRunsThanOneMergeTakes() {
-    int quadCount = 4096 * (RunMerger.MAX_MERGE_WIDTH + 3);
+    int quadCount = 4096 * (BulkWriters.MIN_MERGE_WIDTH_LIMIT + 3);
     commit(createQuads(0, quadCount), new long[0], 0, null);
     assertThat(countQuads()).isEqualTo(quadCount);
   }

@@ -15,15 +15,13 @@ public final class SegmentReader {
   private final VersionCursor cursor;
 
   /** Opens a reader before the first row in {@code interval}. */
-  public SegmentReader(List<MemorySegment> segments, KeyInterval interval) {
-    cursor =
-        VersionCursor.mergeSegments(
-            segments.stream().map(memory -> new Segment(memory, "segment")).toList(), interval);
+  public SegmentReader(List<Segment> segments, KeyInterval interval) {
+    cursor = VersionCursor.mergeSegments(segments, interval);
   }
 
   /** Opens a reader before the first row of {@code segment}. */
   public SegmentReader(byte[] segment) {
-    this(List.of(MemorySegment.ofArray(segment)), KeyInterval.ALL);
+    this(List.of(new Segment(MemorySegment.ofArray(segment), "segment")), KeyInterval.ALL);
   }
 
   /** Moves to the next row, or returns false at the end. */
@@ -37,6 +35,11 @@ public final class SegmentReader {
 
   public Key getKey() {
     return Key.of(cursor.row, 0);
+  }
+
+  /** Returns whether the key differs from that of the previous row. */
+  public boolean isNewKey() {
+    return cursor.isNewKey();
   }
 
   public boolean isRetraction() {

@@ -35,7 +35,7 @@ import org.nunatak.storage.segment.Segment;
 
 /** Keeps the segments of loads from their arrival until a checkpoint covers them. Thread-safe. */
 public final class LoadStager {
-  /** A staged file is named {@code PREFIX.staged.LOAD_ID.SEGMENT_ID.ORDER.segment}. */
+  /** A staged file is named {@code PREFIX.staged.LOAD_ID.SEGMENT_ID.ORDER[.RUN_ID].segment}. */
   private static final String STAGED_LABEL = "staged";
 
   static final String MERGED_LABEL = "merged";
@@ -43,7 +43,7 @@ public final class LoadStager {
   /** The space for the commits and compactions that continue beside the merge of a large load. */
   private static final long CONCURRENT_WRITE_BYTES = 256 << 20;
 
-  private record StagedSegment(IndexOrder order, SegmentFile file) {}
+  private record StagedSegment(IndexOrder order, long runId, SegmentFile file) {}
 
   private static final class Load {
     /** Those of a seal stay until the publication, for replicas that have missed them. */
@@ -105,7 +105,7 @@ public final class LoadStager {
     }
     for (String name : names) {
       List<String> parts = Splitter.on('.').splitToList(name);
-      if (parts.size() == 6 && parts.get(1).equals(STAGED_LABEL)) {
+      if (parts.size() >= 6 && parts.get(1).equals(STAGED_LABEL)) {
         long loadId = Long.parseLong(parts.get(2));
         long segmentId = Long.parseLong(parts.get(3));
         Load load = loads.getOrDefault(loadId, new Load());
@@ -119,7 +119,12 @@ public final class LoadStager {
           file.retain();
           getOrCreateLoad(loadId)
               .stagedSegments
-              .put(segmentId, new StagedSegment(IndexOrder.valueOf(parts.get(4)), file));
+              .put(
+                  segmentId,
+                  new StagedSegment(
+                      IndexOrder.valueOf(parts.get(4)),
+                      parts.size() > 6 ? Long.parseLong(parts.get(5)) : StagedSegments.NO_RUN_ID,
+                      file));
         }
       }
     }
@@ -187,31 +192,39 @@ public final class LoadStager {
   }
 
   public synchronized CompletableFuture<Void> stageSegment(
-      long loadId, long segmentId, IndexOrder order, byte[] data) {
+      long loadId, long segmentId, long runId, IndexOrder order, byte[] data) {
     Load load = getOrCreateLoad(loadId);
     if (load.stagedSegments.containsKey(segmentId)) {
       return CompletableFuture.completedFuture(null);
     }
-    String label = STAGED_LABEL + "." + loadId + "." + segmentId + "." + order;
+    String label =
+        STAGED_LABEL
+            + "."
+            + loadId
+            + "."
+            + segmentId
+            + "."
+            + order
+            + (runId == StagedSegments.NO_RUN_ID ? "" : "." + runId);
     return directory.runTask(() -> {
       if (Segment.verifyReceivedBytes(data).getMaxTimestamp() != 0) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT,
             "segment %d of load %d has timestamps".formatted(segmentId, loadId));
       }
-      checkDiskSpace(data.length);
+      checkDiskSpace(data.length, runId == StagedSegments.NO_RUN_ID);
       SegmentFile file = directory.writeSegment(label, data);
       directory.getDisk().syncDirectory();
-      addSegment(loadId, load, segmentId, new StagedSegment(order, file));
+      addSegment(loadId, load, segmentId, new StagedSegment(order, runId, file));
     });
   }
 
   /** The other users of the disk stage and merge about as much as this node. */
-  private void checkDiskSpace(int segmentBytes) {
+  private void checkDiskSpace(int segmentBytes, boolean needsMerge) {
     long userCount = directory.getDiskAccount().getUserCount();
     long requiredBytes =
         userCount * segmentBytes
-            + computeMergeSpace(userCount * (sumUnmergedBytes() + segmentBytes));
+            + computeMergeSpace(userCount * (sumUnmergedBytes() + (needsMerge ? segmentBytes : 0)));
     long usableBytes = directory.getDisk().getUsableBytes();
     // Reclaimable data shrinks with a delay, so at least half of the space must already be free.
     if (usableBytes + Math.min(usableBytes, reclaimableBytes.getAsLong()) < requiredBytes) {
@@ -234,8 +247,22 @@ public final class LoadStager {
     return loads.values().stream()
         .filter(load -> load.sealed == null)
         .flatMap(load -> load.stagedSegments.values().stream())
+        .filter(segment -> segment.runId() == StagedSegments.NO_RUN_ID)
         .mapToLong(segment -> segment.file().getSegment().getByteCount())
         .sum();
+  }
+
+  /** Deletes the segments of a run that no publication will list, unless a seal has begun. */
+  public synchronized void discardRun(long loadId, long runId) {
+    Load load = loads.get(loadId);
+    if (load != null && load.sealResult == null) {
+      List<StagedSegment> segments =
+          load.stagedSegments.values().stream()
+              .filter(segment -> segment.runId() == runId)
+              .toList();
+      load.stagedSegments.values().removeIf(segment -> segment.runId() == runId);
+      releaseSegments(segments);
+    }
   }
 
   public synchronized StagedSegments listSegments(long loadId) {

@@ -60,7 +60,11 @@ class SegmentTest {
       expected.addAll(subset);
       segments.add(MemorySegment.ofArray(encodeKeys(subset)));
     }
-    assertThat(readKeys(new SegmentReader(segments, KeyInterval.ALL)))
+    assertThat(
+            readKeys(
+                new SegmentReader(
+                    segments.stream().map(memory -> new Segment(memory, "segment")).toList(),
+                    KeyInterval.ALL)))
         .isEqualTo(List.copyOf(expected));
   }
 

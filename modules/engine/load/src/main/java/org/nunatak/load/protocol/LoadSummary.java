@@ -1,4 +1,4 @@
-package org.nunatak.load.service;
+package org.nunatak.load.protocol;
 
 import java.util.List;
 import java.util.Objects;
@@ -12,17 +12,17 @@ import org.nunatak.runtime.AuditLog;
  * @param clearedGraphs up to {@link #GRAPH_NAME_LIMIT} names
  * @param unnamedGraphCount the cleared graphs beyond that limit
  */
-record LoadSummary(
+public record LoadSummary(
     long statementCount,
     long invalidLineCount,
     List<String> clearedGraphs,
     long unnamedGraphCount) {
-  static final int GRAPH_NAME_LIMIT = 100;
-  static final String DEFAULT_GRAPH_NAME = "default";
-  static final LoadSummary EMPTY = new LoadSummary(0, 0, List.of(), 0);
+  public static final int GRAPH_NAME_LIMIT = 100;
+  public static final String DEFAULT_GRAPH_NAME = "default";
+  public static final LoadSummary EMPTY = new LoadSummary(0, 0, List.of(), 0);
 
   /** Returns what a loader claims. No node has checked it. */
-  static LoadSummary describeClaim(InputSummary input) {
+  public static LoadSummary describeClaim(InputSummary input) {
     Stream<String> target =
         Stream.ofNullable(input.replacedGraph())
             .map(graph -> Objects.requireNonNullElse(graph.graphIri(), DEFAULT_GRAPH_NAME));
@@ -35,7 +35,7 @@ record LoadSummary(
         0);
   }
 
-  LoadSummary addSummary(LoadSummary other) {
+  public LoadSummary addSummary(LoadSummary other) {
     List<String> names =
         Stream.concat(clearedGraphs.stream(), other.clearedGraphs.stream())
             .distinct()
@@ -49,7 +49,7 @@ record LoadSummary(
         unnamedGraphCount + other.unnamedGraphCount + names.size() - nameCount);
   }
 
-  void logCommit(String event, String user, long timestamp) {
+  public void logCommit(String event, String user, long timestamp) {
     AuditLog.startEvent(event, user)
         .addKeyValue("snapshot", timestamp)
         .addKeyValue("statements", statementCount)

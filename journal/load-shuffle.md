@@ -1,0 +1,35 @@
+# Merging a load once
+
+## Problem
+
+On 48 machines, the first 6 billion triples took 228 s to parse, 110 s to stage and 155 s to merge, with half of the cores idle.
+Each session merged its own runs and sent them to three replicas, each of which merged the same rows again. A row was written seven times for three copies,
+the staged files stayed beside the merged ones, and each phase ended with its slowest machine. 12 billion triples did not fit on disks of 24 GiB.
+
+## Options
+
+| Design | Writes per row | Merges per row | Verdict |
+|---|---|---|---|
+| Before | 7 | 1 + 3 | |
+| Each replica merges a third, and copies the rest | 7 | 1 + 1 | Not built. It saves no space, and a slow replica keeps a fixed share |
+| Stage on a majority, merge once, copy the files, and delete the inputs step by step | 6 | 1 + 1 | Not built. It needs a new protocol between replicas, and seals whose inputs are partly gone |
+| The runs stay on their nodes. Tasks read a key interval from all of them, and stage final segments | 4 | 1 + 1 | Chosen |
+
+The last design changes nothing that a publication relies on: a replica already kept a staged segment that overlaps no other. Staging and merging become one phase,
+any node can take any task, and the temporary space is the runs, 13 bytes per triple without replicas.
+
+Its price is that a lost node costs the whole phase. Keeping the finished tasks would mix the lost session's rows with those that are sent again, which is wrong for a replacement:
+two sessions may match blank nodes differently. After three attempts, each session stages its own runs as before. That path stays anyway, for large updates and for an upgrade that is not finalized.
+
+## Decisions
+
+**A session shares an immutable set of runs.** A first draft let the shuffle read the sessions themselves. A report can be stale, so it could have read a session that the loader had given up beside one that was receiving the same parts.
+
+**Shard 0 chooses the result.** Two nodes can host a group at once, and a load's segments must be fixed before any seal. So a result goes to shard 0 only, which repeats the first one that it gets in every report.
+That also keeps it through a change of the leader. Receipts of consecutive segments are combined, since 12 billion triples have 70,000 segments.
+
+**Pages, not whole intervals.** The subjects of one interval often come from a single node, so no share per node can be assumed. A task holds two pages of each node, whatever the skew.
+
+**An abandoned shuffle is deleted by its successor.** Its segments carry its ID, and each source remembers which shuffles it has completed.
+
+**The wait for a minority is bounded by the time of a copy.** A replica that is left out copies all its ranges of the load, so leaving it out at once would be worse than waiting. It gets 2 s, plus 10 ms per segment, plus the time that the majority took.
