@@ -147,6 +147,8 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Measurements up to release 0.1.0](earlier-measurements.md)
 - [Measurements during the work on 0.2.0](version-comparisons.md)
 - [Where the time goes](where-time-goes.md)
+- [The main job at full size](full-size.md)
+- [A repeatable full-size run](full-size-harness.md)
 - [What the fixes cost](cost-of-fixes.md)
 - [Checks of release 0.5.0](release-checks.md)
 - [Checked joins, commits and loads on 48 nodes](checked-48-nodes.md)

@@ -48,6 +48,10 @@ class Barrier:
             self._condition.notify_all()
             return dict(values)
 
+    def broadcast_value(self, value: Any, timeout_seconds: float) -> Any:
+        """Returns the collector's value on every host."""
+        return self.exchange_values(value, timeout_seconds)[self.collector]
+
     def wait_for_replies(self) -> None:
         """Lets the other hosts leave their last call before the collector exits."""
         with self._condition:

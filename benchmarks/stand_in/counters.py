@@ -1,11 +1,16 @@
-"""Reads the counters of a host and its nodes, and computes their rates over an interval."""
+"""Reads the counters of a host and its nodes."""
 
 import contextlib
 import math
 import os
 import re
+import shutil
+import subprocess
+import sys
+import threading
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,16 +19,12 @@ from typing import Any
 from nodes import Client, LocalNode
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+SECTOR_BYTES = 512
 METRIC_PATTERN = re.compile(r"^nunatak_(.*) (\S+)$", re.MULTILINE)
 COUNTER_PATTERN = re.compile(r"\w+_(total|sum|count)(\{.*)?")
 
-
-@dataclass(frozen=True)
-class NodeSample:
-    seconds: float
-    metrics: dict[str, float]
-    cpu_seconds: float
-    threads: dict[str, tuple[str, float]]
+# Values by name, of which "time" is in epoch seconds. All but "free_bytes" only increase.
+Sample = dict[str, float]
 
 
 def read_cpu_seconds(stat_file: Path) -> tuple[str, float]:
@@ -34,46 +35,22 @@ def read_cpu_seconds(stat_file: Path) -> tuple[str, float]:
     return group, (int(user_ticks) + int(system_ticks)) / TICKS_PER_SECOND
 
 
-def sample_node(client: Client, node: LocalNode) -> NodeSample | None:
-    """Returns None if the node does not answer."""
-    process_directory = Path(f"/proc/{node.find_process_id()}")
-    try:
-        text = client.fetch_text(node.address, "/metrics")
-        _, cpu_seconds = read_cpu_seconds(process_directory / "stat")
-    except OSError:
-        return None
-    seconds = time.monotonic()
-    threads = {}
-    for stat_file in process_directory.glob("task/*/stat"):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            threads[stat_file.parent.name] = read_cpu_seconds(stat_file)
-    metrics = {
-        name: float(value)
-        for name, value in METRIC_PATTERN.findall(text)
-        if "_bucket{" not in name and math.isfinite(float(value))
+def sample_cores() -> Sample:
+    """Returns the core-seconds of this host by their use."""
+    ticks = Path("/proc/stat").read_text().split(maxsplit=9)[1:9]
+    user, nice, system, idle, io_wait, interrupts, soft_interrupts, stolen = (
+        int(count) / TICKS_PER_SECOND for count in ticks
+    )
+    return {
+        "computing": user + nice,
+        "kernel": system + interrupts + soft_interrupts,
+        "disk": io_wait,
+        "withheld": stolen,
+        "idle": idle,
     }
-    return NodeSample(seconds, metrics, cpu_seconds, threads)
 
 
-def compare_samples(first: NodeSample, last: NodeSample) -> dict[str, Any]:
-    seconds = last.seconds - first.seconds
-    cores: defaultdict[str, float] = defaultdict(float)
-    for thread_id, (group, cpu_seconds) in last.threads.items():
-        cores[group] += (cpu_seconds - first.threads.get(thread_id, (group, 0.0))[1]) / seconds
-    process_cores = (last.cpu_seconds - first.cpu_seconds) / seconds
-    cores["ended threads"] = max(0.0, process_cores - sum(cores.values()))
-    increases, gauges = {}, {}
-    for name, value in last.metrics.items():
-        if not COUNTER_PATTERN.fullmatch(name):
-            gauges[name] = value
-        elif increase := value - first.metrics.get(name, 0):
-            increases[name] = increase
-    return {"seconds": seconds, "cores": cores, "increases": increases, "gauges": gauges}
-
-
-def sample_host() -> dict[str, float]:
-    fields = Path("/proc/stat").read_text().split()[1:9]
-    user, nice, system, _, _, interrupts, soft_interrupts, stolen = map(int, fields)
+def sample_host(directory: Path) -> Sample:
     lines = Path("/proc/net/snmp").read_text().splitlines()
     lines += Path("/proc/net/netstat").read_text().splitlines()
     network = {
@@ -81,36 +58,160 @@ def sample_host() -> dict[str, float]:
         for names, values in zip(lines[::2], lines[1::2])
         for name, value in zip(names.split(), values.split())
     }
-    return {
-        "seconds": time.monotonic(),
-        "busy_cores": (user + nice + system + interrupts + soft_interrupts) / TICKS_PER_SECOND,
-        "stolen_cores": stolen / TICKS_PER_SECOND,
-        "segments": int(network["Tcp:OutSegs"]) + int(network["Tcp:InSegs"]),
+    disks = [file.read_text().split() for file in Path("/sys/block").glob("[nsvx]*/stat")]
+    return sample_cores() | {
+        "time": time.time(),
+        "sent_packets": int(network["Tcp:OutSegs"]),
         "sent_bytes": int(network["IpExt:OutOctets"]),
+        "read_bytes": sum(int(fields[2]) for fields in disks) * SECTOR_BYTES,
+        "written_bytes": sum(int(fields[6]) for fields in disks) * SECTOR_BYTES,
+        "free_bytes": shutil.disk_usage(directory).free,
     }
 
 
-class CounterInterval:
-    """The interval from this object's creation to `compute_rates`."""
+class NodeSampler:
+    """Accumulates the CPU time of a node, also across ended threads and restarts."""
 
-    def __init__(self, client: Client, nodes: list[LocalNode]) -> None:
-        self._client = client
-        self._nodes = nodes
-        self._node_samples = self._sample_nodes()
-        self._host_sample = sample_host()
+    def __init__(self, node: LocalNode) -> None:
+        self.node = node
+        self.process_samples: list[Sample] = []
+        self.thread_samples: list[Sample] = []
+        self._previous_seconds: dict[Path, float] = {}
+        self._process_total = 0.0
+        self._thread_totals: defaultdict[str, float] = defaultdict(float)
 
-    def compute_rates(self) -> dict[str, Any]:
-        increases = {name: value - self._host_sample[name] for name, value in sample_host().items()}
-        seconds = increases.pop("seconds")
-        return {
-            "host": {name: value / seconds for name, value in increases.items()},
-            "nodes": {
-                str(node.address): compare_samples(first, last)
-                for node, first, last in zip(self._nodes, self._node_samples, self._sample_nodes())
-                if first and last
-            },
+    def add_sample(self, includes_threads: bool) -> None:
+        directory = Path(f"/proc/{self.node.find_process_id()}")
+        self._process_total += self._read_increase(directory / "stat")[1]
+        self.process_samples.append({"time": time.time(), "cpu": self._process_total})
+        if includes_threads:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                for thread in os.listdir(directory / "task"):
+                    group, seconds = self._read_increase(directory / "task" / thread / "stat")
+                    if seconds:
+                        self._thread_totals[group] += seconds
+            totals = {group: round(seconds, 2) for group, seconds in self._thread_totals.items()}
+            self.thread_samples.append(totals | {"time": time.time()})
+
+    def _read_increase(self, stat_file: Path) -> tuple[str, float]:
+        try:
+            group, seconds = read_cpu_seconds(stat_file)
+        except (FileNotFoundError, ProcessLookupError):
+            return "", 0
+        increase = seconds - self._previous_seconds.get(stat_file, 0)
+        self._previous_seconds[stat_file] = seconds
+        return group, increase
+
+
+@contextlib.contextmanager
+def record_samples(
+    directory: Path,
+    nodes: list[LocalNode],
+    interval_seconds: float,
+    follows_threads: bool,
+    result: dict[str, Any],
+) -> Iterator[None]:
+    """Adds samples of the duration of the block to `result`.
+
+    Without `follows_threads`, threads are read only at its start and its end.
+    """
+    samplers = [NodeSampler(node) for node in nodes]
+    host_samples: list[Sample] = []
+    stop_event = threading.Event()
+
+    def add_samples(includes_threads: bool) -> None:
+        host_samples.append(sample_host(directory))
+        for sampler in samplers:
+            sampler.add_sample(includes_threads)
+
+    def run_sampler() -> None:
+        while not stop_event.wait(interval_seconds):
+            add_samples(follows_threads)
+
+    add_samples(True)
+    thread = threading.Thread(target=run_sampler, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+        add_samples(True)
+        result["samples"] = host_samples
+        result["node_samples"] = {
+            str(sampler.node.address): {
+                "process": sampler.process_samples,
+                "threads": sampler.thread_samples,
+            }
+            for sampler in samplers
         }
 
-    def _sample_nodes(self) -> list[NodeSample | None]:
+
+@dataclass(frozen=True)
+class MetricSample:
+    seconds: float
+    values: dict[str, float]
+
+
+def fetch_metrics(client: Client, node: LocalNode) -> MetricSample | None:
+    """Returns None if the node does not answer."""
+    try:
+        text = client.fetch_text(node.address, "/metrics")
+    except OSError:
+        return None
+    values = {
+        name: float(value)
+        for name, value in METRIC_PATTERN.findall(text)
+        if "_bucket{" not in name and math.isfinite(float(value))
+    }
+    return MetricSample(time.monotonic(), values)
+
+
+def compare_metrics(first: MetricSample, last: MetricSample) -> dict[str, Any]:
+    increases, gauges = {}, {}
+    for name, value in last.values.items():
+        if not COUNTER_PATTERN.fullmatch(name):
+            gauges[name] = value
+        elif (increase := value - first.values.get(name, 0)) > 0:
+            increases[name] = increase
+    return {"seconds": last.seconds - first.seconds, "increases": increases, "gauges": gauges}
+
+
+@contextlib.contextmanager
+def record_metrics(
+    client: Client, nodes: list[LocalNode], result: dict[str, Any]
+) -> Iterator[None]:
+    """Adds the metrics of the nodes that answer before and after the block, and do not restart."""
+
+    def fetch_all() -> list[tuple[int | None, MetricSample | None]]:
         with ThreadPoolExecutor() as executor:
-            return list(executor.map(lambda node: sample_node(self._client, node), self._nodes))
+            return list(
+                executor.map(
+                    lambda node: (node.find_process_id(), fetch_metrics(client, node)), nodes
+                )
+            )
+
+    first_samples = fetch_all()
+    try:
+        yield
+    finally:
+        result["metrics"] = {
+            str(node.address): compare_metrics(first, last)
+            for node, (first_id, first), (last_id, last) in zip(nodes, first_samples, fetch_all())
+            if first and last and first_id == last_id
+        }
+
+
+def measure_free_core_share(seconds: float) -> float:
+    """Keeps all cores busy, and returns the share of them that this host was given."""
+    core_count = len(os.sched_getaffinity(0))
+    command = [sys.executable, "-c", "while True: pass"]
+    processes = [subprocess.Popen(command) for _ in range(core_count)]
+    try:
+        first = sample_cores()
+        time.sleep(seconds)
+        return 1 - (sample_cores()["withheld"] - first["withheld"]) / seconds / core_count
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()

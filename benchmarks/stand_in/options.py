@@ -35,18 +35,26 @@ class GraphParts:
 class Options:
     step: str
     directory: Path
+    results_directory: Path | None
     program: Path
     server_program: Path | None
     hosts: list[str]
     drivers: list[str]
+    spare_drivers: int
     own_host: str
     nodes_per_host: int
+    own_cores: int | None
     port: int
     credentials: Path | None
     server_options: list[str]
     generate_options: list[str]
     bench_options: list[str]
     profiler: str | None
+    balancer: str | None
+    answers: Path | None
+    analytic_shapes: str
+    pauses: bool
+    slow_nodes: list[int] | None
     triples: int
     parts: GraphParts
     warmup: int
@@ -55,7 +63,12 @@ class Options:
     commit_rate: int
     load_rate: int
     delta_triples: int | None
+    night_loaders: int
+    after_load: int
+    down_time: int | None
     analytic_clients: int
+    analytic_rounds: int
+    analytic_timeout: int
     peak_clients: int
     timeout: int
     step_timeout: int
@@ -77,12 +90,28 @@ class Options:
     def get_floor_port(self) -> int:
         return self.port - 2
 
+    def get_balancer_port(self) -> int:
+        return self.port - 3
+
+    def get_results_directory(self) -> Path:
+        return self.results_directory or self.directory / "results"
+
+    def get_log_file(self, name: str) -> Path:
+        return self.get_results_directory() / "logs" / f"{name}.log"
+
+    def get_probe_file(self) -> Path:
+        return self.directory / "probes.txt"
+
     def get_url(self, node: NodeAddress) -> str:
         return f"{'https' if self.credentials else 'http'}://{node}"
 
 
 def split_names(text: str) -> list[str]:
     return text.split(",")
+
+
+def split_numbers(text: str) -> list[int]:
+    return [int(number) for number in text.split(",")]
 
 
 def parse_parts(text: str) -> GraphParts:
@@ -105,30 +134,64 @@ def parse_steps(description: str, step_names: list[str], default_steps: list[str
     program = Path(__file__).resolve().parents[2] / "dist/bin/nunatak"
     step_help = f"any of {', '.join(step_names)}; with options of its own as in 'day --warmup 90'"
     add("steps", nargs="*", default=default_steps, help=step_help)
-    add("--directory", type=resolve_path, required=True, help="for data, logs and results")
+    add("--directory", type=resolve_path, required=True, help="for the nodes' data")
+    add(
+        "--results-directory",
+        type=resolve_path,
+        help="for results and logs, instead of DIRECTORY/results",
+    )
     add("--program", type=resolve_path, default=program, help="the launcher of a build")
     add("--server-program", type=resolve_path, help="another build for the nodes and loaders")
     add("--hosts", type=split_names, default=LOOPBACK, help="the hosts of the nodes, with commas")
     add("--drivers", type=split_names, default=LOOPBACK, help="the hosts of the clients")
+    add("--spare-drivers", type=int, default=0, help="the most contended ones, which a step omits")
     add("--self", dest="own_host", default=LOOPBACK, help="this host's name in those lists")
     add("--nodes-per-host", type=int, default=1, help="nodes on each of --hosts")
-    add("--port", type=int, default=7070, help="the first node's; this script uses the two below")
+    add("--own-cores", type=int, help="pins each node of a host to this many cores of its own")
+    add("--port", type=int, default=7070, help="the first node's; this script uses the three below")
     add("--credentials", type=resolve_path, help="output of 'nunatak credentials create'")
-    add("--server-options", type=shlex.split, default="", help="passed to 'nunatak server'")
+    add(
+        "--server-options",
+        type=shlex.split,
+        default="",
+        help="passed to 'nunatak server'; {node} is its index",
+    )
     add("--generate-options", type=shlex.split, default="", help="passed to 'nunatak generate'")
     add("--bench-options", type=shlex.split, default="", help="passed to 'nunatak bench'")
     add("--profiler", help="a command that gets each measured step and a node's process ID")
+    add(
+        "--balancer",
+        help="a load balancer's command, which each driver runs and sends its requests to. "
+        "It gets NODES, BALANCER_PORT and, with credentials, NUNATAK_CA_FILE",
+    )
+    add("--answers", type=resolve_path, help="output of 'nunatak generate --answers'")
+    add("--pauses", action="store_true", help="pause the nodes at random, as contended hosts do")
+    add(
+        "--slow-nodes",
+        type=split_numbers,
+        help="indexes of those paused half of the time, not 3,10,17,...",
+    )
     add("--triples", type=int, default=2_000_000_000, help="size of the graph")
     add(
         "--parts", type=parse_parts, default="0-0/1", help="FIRST-LAST/COUNT: those that are loaded"
     )
     add("--warmup", type=int, default=20, help="unmeasured seconds of each workload")
-    add("--duration", type=int, default=60, help="measured seconds of each workload")
+    add("--duration", type=int, default=60, help="measured seconds of each workload, at least")
     add("--query-rate", type=int, default=4000, help="queries/s of all drivers")
     add("--commit-rate", type=int, default=2000, help="commits/s of all drivers")
-    add("--load-rate", type=int, default=465_000, help="triples/s of the working day's load")
-    add("--delta-triples", type=int, help="size of that load, if it should end before the step")
+    add("--load-rate", type=int, default=0, help="triples/s of the nightly load; 0 is no limit")
+    add(
+        "--delta-triples",
+        type=int,
+        help="its size, instead of 5%% of the graph or --duration at --load-rate",
+    )
+    add("--night-loaders", type=int, default=20, help="hosts that load it, at most")
+    add("--after-load", type=int, default=0, help="seconds that a workload outlasts it, at least")
+    add("--down-time", type=int, help="seconds after which killed nodes are restarted")
     add("--analytic-clients", type=int, default=4, help="in the working day")
+    add("--analytic-shapes", default="large-.*", help="a regular expression of their names")
+    add("--analytic-rounds", type=int, default=1, help="runs of each shape in the step 'analytic'")
+    add("--analytic-timeout", type=int, default=60, help="seconds after which one has failed")
     add("--peak-clients", type=int, default=2400, help="closed-loop clients of the peaks")
     add("--timeout", type=int, default=15, help="seconds after which a request has failed")
     add("--step-timeout", type=int, default=300, help="seconds of a step, beyond its workload")

@@ -4,17 +4,15 @@ import math
 import shlex
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any
 
+from nodes import Status
 from options import NodeAddress, Options
 
 QUERY_CLIENT_COUNT = 400
 COMMIT_CLIENT_COUNT = 150
-WORKING_DAY = "interactive,analytic,commits"
-
-Status = dict[str, Any]
+DELTA_DIVISOR = 20
 
 
 def select_leader(status: Status) -> list[str]:
@@ -33,27 +31,35 @@ def select_storage_node(status: Status) -> list[str]:
 
 @dataclass(frozen=True)
 class Workload:
-    """`select_victims` returns the nodes that are killed a third into the measured time."""
+    """`select_victims` returns the nodes that are killed a third into --duration."""
 
-    streams: str
+    streams: str = ""
     is_closed_loop: bool = False
+    has_analytic: bool = False
     has_load: bool = False
+    has_pauses: bool = False
     select_victims: Callable[[Status], list[str]] | None = None
 
 
+MIXED = Workload("interactive,commits")
+DAY = replace(MIXED, has_analytic=True, has_load=True)
 WORKLOADS = {
-    "idle": Workload(""),
+    "idle": Workload(),
     "queries": Workload("interactive"),
     "commits": Workload("commits"),
-    "mixed": Workload("interactive,commits"),
-    "analytic": Workload("analytic"),
-    "day": Workload(WORKING_DAY, has_load=True),
+    "mixed": MIXED,
+    "paused": replace(MIXED, has_pauses=True),
+    "analytic": Workload(has_analytic=True),
+    "joins": replace(MIXED, has_analytic=True),
+    "night": Workload(has_load=True),
+    "day": DAY,
     "peak": Workload("interactive", is_closed_loop=True),
     "commit-peak": Workload("commits", is_closed_loop=True),
     "kill-node": Workload("interactive", select_victims=select_storage_node),
-    "repair": Workload(WORKING_DAY, has_load=True, select_victims=select_storage_node),
-    "kill-leader": Workload(WORKING_DAY, has_load=True, select_victims=select_leader),
-    "kill-zone": Workload(WORKING_DAY, has_load=True, select_victims=select_leader_zone),
+    "outage": replace(MIXED, select_victims=select_leader_zone),
+    "repair": replace(DAY, select_victims=select_storage_node),
+    "kill-leader": replace(DAY, select_victims=select_leader),
+    "kill-zone": replace(DAY, select_victims=select_leader_zone),
 }
 
 
@@ -68,75 +74,94 @@ def create_init_command(options: Options) -> str:
     return f"[[ $({cluster} --help) != *' init '* ]] || {cluster} init --endpoint={endpoint}"
 
 
-def create_base_load_command(
-    options: Options, node: NodeAddress, hosts: list[str], load_name: str
-) -> str:
-    """Each of `hosts` generates and loads one shard of each of --parts."""
-    host_index, host_count = hosts.index(node.host), len(hosts)
-    generators = [
-        format_command(
-            *[options.program, "generate", f"--triples={options.triples}"],
-            f"--shard={part * host_count + host_index}/{options.parts.count * host_count}",
-            *options.generate_options,
-        )
-        for part in options.parts.indexes
+@dataclass(frozen=True)
+class LoadPlan:
+    """One atomic load, of which each of `loaders` generates a shard. Night 0 is the base graph."""
+
+    name: str
+    night: int
+    loaders: list[str]
+    is_spooled: bool
+
+
+def get_triple_count(options: Options, night: int) -> int:
+    if night == 0:
+        return options.triples * len(options.parts.indexes) // options.parts.count
+    return (
+        options.delta_triples
+        or options.load_rate * options.duration
+        or options.triples // DELTA_DIVISOR
+    )
+
+
+def create_load_command(options: Options, plan: LoadPlan, node: NodeAddress) -> str:
+    index, count = plan.loaders.index(str(node)), len(plan.loaders)
+    generate = [
+        options.program,
+        "generate",
+        f"--triples={options.triples}",
+        *options.generate_options,
     ]
+    if plan.night == 0:
+        generators = [
+            format_command(
+                *generate, f"--shard={part * count + index}/{options.parts.count * count}"
+            )
+            for part in options.parts.indexes
+        ]
+        source = f"({' && '.join(generators)})"
+    else:
+        delta = [
+            f"--night={plan.night}",
+            f"--delta-triples={get_triple_count(options, plan.night)}",
+        ]
+        source = format_command(*generate, *delta, f"--shard={index}/{count}")
+        if options.load_rate:
+            pacer = Path(__file__).with_name("pace_lines.py")
+            source += " | " + format_command(sys.executable, pacer, options.load_rate / count)
     load = format_command(
         *[options.get_server_program(), "load", f"--endpoint={options.get_url(node)}"],
-        *[f"--join={load_name}", f"--shard={host_index}/{host_count}"],
-        *["--no-spool", "--format=ntriples", "-"],
+        *[f"--join={plan.name}", f"--shard={index}/{count}", "--format=ntriples"],
+        f"--spool-dir={options.directory}" if plan.is_spooled else "--no-spool",
+        "-",
     )
-    return f"({' && '.join(generators)}) | {load}"
+    return f"{source} | {load}"
 
 
-def create_nightly_load_command(options: Options, node: NodeAddress, json_file: Path) -> str:
-    """One load at --load-rate, which by default lasts as long as the workload beside it."""
-    url = options.get_url(node)
-    pacer = Path(__file__).with_name("pace_lines.py")
-    load = [
-        options.get_server_program(),
-        "load",
-        f"--endpoint={url}",
-        f"--spool-dir={options.directory}",
-    ]
-    pipeline = " | ".join(
-        [
-            format_command(options.program, "generate") + " $GENERATE_OPTIONS",
-            format_command(sys.executable, pacer, options.load_rate),
-            format_command(*load, "--format=ntriples", "-"),
-        ]
-    )
-    return format_command(
-        *[options.program, "bench", f"--query-url={url}/sparql", f"--json={json_file}"],
-        *["--streams=load", "--warmup=0", "--duration=1", "--load-rate=0"],
-        f"--delta-triples={get_delta_triple_count(options)}",
-        f"--load-command={pipeline}",
-    )
+def create_balancer_command(options: Options) -> str:
+    nodes = " ".join(map(str, options.list_nodes()))
+    variables = format_command(f"NODES={nodes}", f"BALANCER_PORT={options.get_balancer_port()}")
+    return f"export {variables}; {options.balancer}"
 
 
-def get_delta_triple_count(options: Options) -> int:
-    return options.delta_triples or options.load_rate * (options.warmup + options.duration)
-
-
-def create_driver_command(
-    options: Options, workload: Workload, nodes: list[NodeAddress], json_file: Path
-) -> str | None:
-    """Returns this driver's part of `workload`, if any. The first runs all analytic clients."""
-    index, count = options.drivers.index(options.own_host), len(options.drivers)
-    streams = [name for name in workload.streams.split(",") if name != "analytic" or index == 0]
-    if not any(streams):
-        return None
-    urls = [options.get_url(node) for node in nodes[index::count] or nodes]
+def create_bench_command(
+    options: Options, urls: list[str], settings: dict[str, object], json_file: Path
+) -> str:
+    """The driver runs until the file `stop` exists."""
     settings = {
         "query-url": ",".join(url + "/sparql" for url in urls),
         "update-url": ",".join(url + "/update" for url in urls),
-        "streams": ",".join(streams),
-        "shard": f"{index}/{count}",
         "warmup": options.warmup,
-        "duration": options.duration,
-        "timeout": options.timeout,
-        "analytic-clients": 1 if workload.streams == "analytic" else options.analytic_clients,
+        "duration": options.duration + options.step_timeout,
+        "stop-file": options.directory / "stop",
         "json": json_file,
+        **settings,
+    }
+    if WORKLOADS[options.step].has_load:
+        settings |= {"external-loads": 1, "delta-triples": get_triple_count(options, 1)}
+    arguments = [f"--{name}={value}" for name, value in settings.items()] + ["--allow-errors"]
+    if len(urls) > 1:
+        arguments.append("--random-routing")
+    return format_command(options.program, "bench", *arguments, *options.bench_options)
+
+
+def create_request_settings(options: Options, drivers: list[str]) -> dict[str, object]:
+    """Returns this driver's part of the short queries and commits."""
+    workload = WORKLOADS[options.step]
+    settings: dict[str, object] = {
+        "streams": workload.streams,
+        "shard": f"{drivers.index(options.own_host)}/{len(drivers)}",
+        "timeout": options.timeout,
     }
     for stream, rate, client_count in [
         ("query", options.query_rate, QUERY_CLIENT_COUNT),
@@ -144,9 +169,20 @@ def create_driver_command(
     ]:
         if workload.is_closed_loop:
             rate, client_count = 0, options.peak_clients
-        settings[f"{stream}-rate"] = rate / count
-        settings[f"{stream}-clients"] = math.ceil(client_count / count)
-    arguments = [f"--{name}={value}" for name, value in settings.items()] + ["--allow-errors"]
-    if workload.has_load:
-        arguments += ["--external-loads", f"--delta-triples={get_delta_triple_count(options)}"]
-    return format_command(options.program, "bench", *arguments, *options.bench_options)
+        settings[f"{stream}-rate"] = rate / len(drivers)
+        settings[f"{stream}-clients"] = math.ceil(client_count / len(drivers))
+    return settings
+
+
+def create_analytic_settings(options: Options) -> dict[str, object]:
+    settings: dict[str, object] = {
+        "streams": "analytic",
+        "shapes": options.analytic_shapes,
+        "timeout": options.analytic_timeout,
+        "analytic-clients": options.analytic_clients,
+    }
+    if not WORKLOADS[options.step].streams:
+        settings |= {"analytic-clients": 1, "analytic-rounds": options.analytic_rounds, "warmup": 0}
+    if options.answers:
+        settings["answers"] = options.answers
+    return settings

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -16,6 +17,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.bench.driver.LoadSettings;
@@ -51,6 +55,7 @@ public final class BenchCommand implements Callable<Integer> {
   private static final ImmutableList<String> MIX_NAMES = ImmutableList.of("varied", "fixed");
 
   private static final double NETWORK_REQUESTS_PER_SECOND = 200;
+  private static final long STOP_POLL_MILLIS = 100;
   private static final int MIN_NETWORK_CLIENT_COUNT = 16;
 
   @Spec private @Nullable CommandSpec specification;
@@ -95,6 +100,12 @@ public final class BenchCommand implements Callable<Integer> {
   private int durationSeconds = 60;
 
   @Option(
+      names = "--stop-file",
+      paramLabel = "FILE",
+      description = "Ends the measured time early, once FILE exists.")
+  private @Nullable Path stopFile;
+
+  @Option(
       names = "--warmup",
       paramLabel = "SECONDS",
       description = "Unmeasured time before it. Default: 10.")
@@ -114,6 +125,12 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Closed-loop clients. Default: 4.")
   private int analyticClientCount = 4;
+
+  @Option(
+      names = "--analytic-rounds",
+      paramLabel = "N",
+      description = "Ends the analytic stream after N queries of each shape. Default: no limit.")
+  private int analyticRoundCount = Integer.MAX_VALUE;
 
   @Option(
       names = "--commit-rate",
@@ -261,8 +278,22 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     CommandSpec command = requireNonNull(specification);
     Report report;
-    try {
-      report = WorkloadDriver.runWorkload(createWorkload(), new CompletableFuture<>());
+    CompletableFuture<Boolean> stopSignal = new CompletableFuture<>();
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      Path file = stopFile;
+      if (file != null) {
+        var _ =
+            timer.scheduleWithFixedDelay(
+                () -> {
+                  if (Files.exists(file)) {
+                    stopSignal.complete(true);
+                  }
+                },
+                0,
+                STOP_POLL_MILLIS,
+                TimeUnit.MILLISECONDS);
+      }
+      report = WorkloadDriver.runWorkload(createWorkload(), stopSignal);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
@@ -287,11 +318,14 @@ public final class BenchCommand implements Callable<Integer> {
         "--duration and --timeout must be positive, and --warmup not negative");
     checkArgument(MIX_NAMES.contains(mixName), "--mix=%s must be among %s", mixName, MIX_NAMES);
     boolean isVaried = mixName.equals("varied");
+    checkArgument(
+        analyticRoundCount > 0, "--analytic-rounds=%s must be positive", analyticRoundCount);
     return new WorkloadSettings(
         queryUrls,
         connectionOptions.createSettings(Duration.ofSeconds(timeoutSeconds)),
         Duration.ofSeconds(warmupSeconds),
         Duration.ofSeconds(durationSeconds),
+        analyticRoundCount,
         Duration.ofSeconds(checkSeconds),
         answerFile,
         seed,

@@ -2,6 +2,7 @@ package org.nunatak.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -69,6 +70,7 @@ class BenchCommandTest {
             + " --query-rate 0 --query-clients 3 --commit-rate 0 --commit-clients 2 --analytic-clients 1 --seed 1 "
             + options;
     return new CommandLine(new BenchCommand())
+        .setOverwrittenOptionsAllowed(true)
         .setOut(new PrintWriter(output))
         .execute(
             arguments
@@ -146,6 +148,24 @@ class BenchCommandTest {
     queryRewriter = text -> text.replace("SUM(?potency)", "MAX(?potency)");
     assertThat(runBench(options)).isOne();
     assertThat(output.toString()).contains("WRONG ANSWER in large-star");
+  }
+
+  @Test
+  void endsAfterTheAnalyticRoundsOrOnceTheStopFileExists(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("report.json");
+    assertThat(
+            runBench(
+                "--duration 86400 --streams analytic --shapes large-(star|text) --analytic-rounds 2 --json "
+                    + file))
+        .isZero();
+    assertThat(
+            new ObjectMapper()
+                .readTree(file.toFile())
+                .at("/streams/analytic/requests")
+                .findValuesAsText("shape"))
+        .containsExactly("large-star", "large-text", "large-star", "large-text");
+    assertThat(runBench("--duration 86400 --streams interactive --stop-file " + file)).isZero();
   }
 
   @Test

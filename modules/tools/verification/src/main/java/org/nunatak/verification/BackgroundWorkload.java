@@ -66,6 +66,7 @@ final class BackgroundWorkload {
                 settings,
                 Duration.ZERO,
                 Duration.ofDays(30),
+                Integer.MAX_VALUE,
                 ChronoUnit.FOREVER.getDuration(),
                 null,
                 seed,

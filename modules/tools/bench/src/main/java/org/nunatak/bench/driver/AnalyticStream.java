@@ -37,7 +37,7 @@ final class AnalyticStream extends RequestStream {
   private final AnswerCache expectedAnswers;
 
   AnalyticStream(DriverContext context, StreamSettings settings) throws IOException {
-    super(context, settings);
+    super(context, settings, true);
     expectedAnswers = new AnswerCache(context.workload().answerFile());
   }
 
@@ -47,8 +47,11 @@ final class AnalyticStream extends RequestStream {
     for (long sendNanos = pacer.awaitSendTime();
         sendNanos != Pacer.FINISHED;
         sendNanos = pacer.awaitSendTime()) {
-      Shape shape =
-          settings.shapes().get(requestCount.getAndIncrement() % settings.shapes().size());
+      int requestIndex = requestCount.getAndIncrement();
+      if (requestIndex / settings.shapes().size() >= context.workload().analyticRoundCount()) {
+        return;
+      }
+      Shape shape = settings.shapes().get(requestIndex % settings.shapes().size());
       int minimumState = timeline.getConfirmedState();
       Query query = shape.createQuery(timeline.getGraph(minimumState), context.sampler(), random);
       SelectResult result = measureQuery(clientIndex, query, sendNanos);

@@ -1,5 +1,6 @@
 package org.nunatak.bench.driver;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,13 +19,16 @@ final class LatencyRecorder {
   private final Map<String, Histogram> shapes = new TreeMap<>();
   private final Map<String, Histogram> endpoints = new TreeMap<>();
   private final List<Histogram> seconds = new ArrayList<>();
+  private final boolean listsRequests;
+  private final List<Report.Request> requests = new ArrayList<>();
   private long successCount;
   private long errorCount;
   private long unsentCount;
   private long lastSuccessNanos;
   private long longestStallNanos;
 
-  LatencyRecorder(Schedule schedule, Duration timeout) {
+  LatencyRecorder(Schedule schedule, Duration timeout, boolean listsRequests) {
+    this.listsRequests = listsRequests;
     this.schedule = schedule;
     this.timeoutNanos = timeout.toNanos();
     this.lastSuccessNanos = schedule.measurementStartNanos();
@@ -52,6 +56,10 @@ final class LatencyRecorder {
   private boolean recordSent(String shape, String endpoint, long sendNanos, long latencyNanos) {
     if (!recordLatency(sendNanos, latencyNanos)) {
       return false;
+    }
+    if (listsRequests) {
+      requests.add(
+          new Report.Request(shape, Schedule.toEpochSeconds(sendNanos), latencyNanos / 1e6));
     }
     getHistogram(shapes, shape).recordValue(latencyNanos / 1_000);
     getHistogram(endpoints, endpoint).recordValue(latencyNanos / 1_000);
@@ -100,6 +108,10 @@ final class LatencyRecorder {
         sendDelayP99,
         shapeLatencies,
         summarizeEach(endpoints),
+        Lists.partition(seconds, WINDOW_SECONDS).stream()
+            .map(LatencyRecorder::summarizeHistograms)
+            .toList(),
+        requests,
         seconds.stream().map(histogram -> histogram.getValueAtPercentile(99) / 1e3).toList(),
         seconds.stream().map(histogram -> histogram.getValueAtPercentile(50) / 1e3).toList());
   }

@@ -29,6 +29,9 @@ public record Report(
   /** A latency distribution. A failed request counts with the timeout as its latency. */
   public record Latency(long count, double mean, double p50, double p99, double max) {}
 
+  /** One request and its latency. */
+  public record Request(String shape, double startEpochSeconds, double latency) {}
+
   /**
    * The figures of one class of requests.
    *
@@ -37,6 +40,8 @@ public record Report(
    * @param unsentCount scheduled requests that no client was free to send; they count as failed
    * @param sendDelayP99 how late the driver sent requests although a client was idle
    * @param endpoints the latencies by the host and port that received the requests
+   * @param windows the latencies of each 10 seconds
+   * @param requests every request of the analytic stream; empty for the others
    * @param p99BySecond the p99 of the requests scheduled in each second
    * @param p50BySecond their median
    */
@@ -51,6 +56,8 @@ public record Report(
       double sendDelayP99,
       Map<String, Latency> shapes,
       Map<String, Latency> endpoints,
+      List<Latency> windows,
+      List<Request> requests,
       List<Double> p99BySecond,
       List<Double> p50BySecond) {}
 

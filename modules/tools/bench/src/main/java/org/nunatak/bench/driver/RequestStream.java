@@ -32,11 +32,17 @@ abstract class RequestStream {
   private final ConnectionSource connections;
 
   RequestStream(DriverContext context, StreamSettings settings) {
+    this(context, settings, false);
+  }
+
+  RequestStream(DriverContext context, StreamSettings settings, boolean listsRequests) {
     this.context = context;
     this.settings = settings;
     this.connections = new ConnectionSource(context, settings);
     this.pacer = new Pacer(context.schedule(), settings.ratePerSecond());
-    this.recorder = new LatencyRecorder(context.schedule(), context.connectionSettings().timeout());
+    this.recorder =
+        new LatencyRecorder(
+            context.schedule(), context.connectionSettings().timeout(), listsRequests);
   }
 
   /** Sends requests until the pacer finishes. */

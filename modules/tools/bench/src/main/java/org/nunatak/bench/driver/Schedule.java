@@ -36,7 +36,7 @@ record Schedule(long startNanos, long measurementStartNanos, AtomicLong end) {
     return (endNanos() - measurementStartNanos) / 1e9;
   }
 
-  double getMeasurementStartEpochSeconds() {
-    return System.currentTimeMillis() / 1e3 - (System.nanoTime() - measurementStartNanos) / 1e9;
+  static double toEpochSeconds(long nanos) {
+    return System.currentTimeMillis() / 1e3 - (System.nanoTime() - nanos) / 1e9;
   }
 }

@@ -55,6 +55,7 @@ public final class WorkloadDriver {
                 Thread::startVirtualThread);
     long startCpuNanos = getProcessCpuNanos();
     Report.LoadSummary loadSummary = runStreams(workload, context, streams.values());
+    context.schedule().finishEarly();
     double driverCoreCount =
         (double) (getProcessCpuNanos() - startCpuNanos)
             / (System.nanoTime() - context.schedule().startNanos());
@@ -71,7 +72,7 @@ public final class WorkloadDriver {
     }
     return new Report(
         context.timeline().getGraph(0).getBaseRelease().getTripleCount(),
-        context.schedule().getMeasurementStartEpochSeconds(),
+        Schedule.toEpochSeconds(context.schedule().measurementStartNanos()),
         context.schedule().getMeasuredSeconds(),
         driverCoreCount,
         summaries,

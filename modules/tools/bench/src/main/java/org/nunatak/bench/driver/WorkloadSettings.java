@@ -13,6 +13,7 @@ import org.nunatak.bench.workload.KeyDistribution;
  * The settings of one run. A null stream does not run.
  *
  * @param queryUrls where the driver reads the description of the graph and the final state
+ * @param analyticRoundCount how often each analytic shape is sent at most
  * @param checkTimeLimit how long the analytic answers are checked after the run
  * @param answerFile where expected analytic answers are kept between runs
  * @param shard the proteins that this driver commits to, if several drivers run at once
@@ -27,6 +28,7 @@ public record WorkloadSettings(
     ConnectionSettings connectionSettings,
     Duration warmup,
     Duration duration,
+    int analyticRoundCount,
     Duration checkTimeLimit,
     @Nullable Path answerFile,
     long seed,

@@ -1,0 +1,49 @@
+# A repeatable full-size run
+
+## Problem
+
+[The run of 0.5.0](full-size.md) used a generator, a driver and probes that were written for it. The project's own tools could not repeat it:
+`bench` had 25 shapes, whose plans and columns every node soon had; its commits changed seven predicates, so most queries ran speculatively;
+the graph of `generate` would take about 26 bytes per triple and replica, too much for disks of 24 GiB; and the phases of a load came from method traces on one machine.
+
+## Queries
+
+| Question | Options | Choice |
+|---|---|---|
+| Expected answers of thousands of shapes | A reference store; comparing repetitions; evaluating each tree on the generator's functions | The last. Every link is computable in both directions, so the driver holds no triples. 2,000 of the shapes are compared with Jena in `ShapeTest` |
+| `LIMIT` without a total order | Always sort by all columns; accept any valid choice | The second: the rows must be among the candidates, and their sort keys the first ones. Sorting by all columns would force the store to decode every candidate |
+| Commits to the predicates that queries read | Revisions for every kind of entity; triples that join with nothing | Each commit also replaces one unconnected triple of a random predicate. That defeats any shortcut by predicate. Answers still change only through annotations, so a shortcut by key is tested by those alone |
+| Hubs | No limit; ten times the usual limits | The second. With in-degrees of exponent 2/3, one key in 55 that is drawn by degree has over 1,000 times the mean, and the largest have millions of edges. The driver would spend seconds on their answers. So the largest hubs are **not** covered |
+
+An answer must name the revisions that it was computed from. A filter or a limit could remove all rows of a protein at one revision and not at another, and then the driver could not tell which it had.
+Therefore conditions on annotations stand only inside `OPTIONAL`, and a shape with a limit reads only the annotations of its constant.
+
+The first comparison with Jena took 7 minutes. Its filter placement splits a basic graph pattern before ordering it, which makes cross products of shuffled patterns. Without it, 4,000 shapes take 13 s.
+
+The answers of the eight large joins take 12 CPU seconds at 120 million triples, and about 20 CPU minutes at 12 billion, for each state of the loads. No cluster should wait for that,
+so they are computed ahead and kept as digests. The driver also keeps only the digest of each result.
+
+## The graph
+
+Measured on one node of 0.5.0, in bytes per triple:
+
+| Profile | Triples | Statements | Lexicon | Sum |
+|---|---|---|---|---|
+| Standard | 20 million | 12.8 | 9.8 | 22.6 |
+| Compact | 3 million | 10.9 | 2.9 | 13.8 |
+| Compact | 24 million | 11.3 | 2.6 | 14.0 |
+
+Each doubling adds at most one bit to an ID in each of three orders, so the compact profile should take 15 to 17.5 bytes at 12 billion. It has the same entities and edges; activities and authors have numbered IRIs,
+and each kind of long text has 1,024 values. Titles, names and the IRIs of proteins and annotations stay distinct. The price is that long texts always hit a cache of terms.
+
+`generate` took 0.92 µs of user time per triple, and takes 0.52 µs since it writes bytes into reused buffers (30 million triples, one run each, on a busy machine). Its output is unchanged.
+12 billion triples in 300 s on 48 machines therefore need 0.45 of each machine's 8 cores.
+
+## The script
+
+| Question | Options | Choice |
+|---|---|---|
+| Phases of a load | Method traces; the status page; CPU time by thread name | The last. It needs nothing from the build, so it also measures older ones, and phases that overlap. The replicas' merge shares the `background` threads with compactions, which blurs its end beside commits |
+| The bare network | A closed loop in the script's process, as before; an open loop in its own process | The second. A closed loop takes one sample per stall, and the script's sampling held the interpreter's lock |
+| The length of the working day | Fixed, with a paced load; until the load has ended | The second. A night takes 2 to 11 minutes, depending on the build, and a paced load hides its speed |
+| A contended driver | Flag it; omit it | Both. Spare drivers keep their cores busy for a second before each step, and those with the most withheld time stay out |
