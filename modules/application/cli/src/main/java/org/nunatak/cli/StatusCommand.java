@@ -71,8 +71,8 @@ final class StatusCommand implements Callable<Integer> {
   private static String formatNodes(StatusReport status) {
     TextTable table =
         new TextTable(
-            "NODE", "ZONE", "STATE", "LOG", "LAG", "RANGES", "STORED", "FREE", "READS/S", "ID",
-            "RELEASE");
+            "NODE", "ZONE", "STATE", "LOG", "LAG", "DELAY", "RANGES", "STORED", "FREE", "READS/S",
+            "ID", "RELEASE");
     for (StatusReport.NodeReport node : status.nodes()) {
       table.addRow(
           node.address(),
@@ -80,6 +80,7 @@ final class StatusCommand implements Callable<Integer> {
           node.reachable() ? node.state() : "unreachable",
           node.logRole(),
           Objects.toString(node.replicaLag(), "?"),
+          node.delayMillis() == 0 ? "?" : String.format(Locale.ROOT, "%.1f ms", node.delayMillis()),
           node.rangeCount(),
           Units.formatSize(node.storedBytes()),
           node.diskFull() ? "disk full" : Units.formatSize(node.usableDiskBytes()),

@@ -86,6 +86,6 @@ class NodeCommandTest {
 
   private static NodeReport createNode(String name, String state, boolean isReachable) {
     return new NodeReport(
-        name, name, name, "", state, null, "voter", isReachable, null, 0, 0, 0, false, 0);
+        name, name, name, "", state, null, "voter", isReachable, null, 0, 0, 0, false, 0, 0);
   }
 }

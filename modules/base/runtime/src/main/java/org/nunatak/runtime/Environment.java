@@ -1,5 +1,6 @@
 package org.nunatak.runtime;
 
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -68,12 +69,9 @@ public interface Environment {
   /** Returns a thread-safe source of randomness. */
   RandomGenerator getRandom();
 
-  /**
-   * Returns the fraction of its recent demand for CPU time that this machine was denied by its
-   * host. Blocking.
-   */
-  default double readStolenCpuFraction() {
-    return 0;
+  /** See {@link WakeUpDelayMeter#getDelay}. */
+  default Duration getWakeUpDelay() {
+    return Duration.ZERO;
   }
 
   OverloadController getOverloadController();

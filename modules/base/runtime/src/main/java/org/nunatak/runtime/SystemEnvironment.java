@@ -35,6 +35,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration WAKE_UP_SAMPLE_INTERVAL = Duration.ofMillis(10);
   private static final int IO_THREAD_COUNT = 8;
   private static final int HALT_EXIT_STATUS = 70;
   private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
@@ -45,7 +46,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final DiskSpaceMonitor diskSpaceMonitor = new DiskSpaceMonitor();
   private final NodeMemory memory;
   private final NodeLifecycle lifecycle;
-  private final StolenCpuMeter stolenCpuMeter = new StolenCpuMeter();
+  private final WakeUpDelayMeter wakeUpDelayMeter;
   private final OverloadController overloadController =
       new OverloadController(System::nanoTime, Runtime.getRuntime().availableProcessors());
   private final BackgroundScheduler backgroundScheduler =
@@ -86,6 +87,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     backgroundExecutor = createPool("background-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
     bulkReadExecutor = createPool("bulk-read-", IO_THREAD_COUNT, ThreadClass.BACKGROUND);
     copyExecutor = createPool("copy-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
+    wakeUpDelayMeter =
+        new WakeUpDelayMeter(createEventLoop("delay-meter"), WAKE_UP_SAMPLE_INTERVAL);
   }
 
   @Override
@@ -141,8 +144,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
-  public double readStolenCpuFraction() {
-    return stolenCpuMeter.readFraction();
+  public Duration getWakeUpDelay() {
+    return wakeUpDelayMeter.getDelay();
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.OverloadController;
 import org.nunatak.runtime.SyncMonitor;
+import org.nunatak.runtime.WakeUpDelayMeter;
 import org.nunatak.runtime.lifecycle.NodeLifecycle;
 import org.nunatak.runtime.memory.NodeMemory;
 
@@ -24,6 +25,7 @@ import org.nunatak.runtime.memory.NodeMemory;
 final class SimulatedProcess implements Environment {
   private static final Latency EVENT_LOOP_LATENCY = Latency.ofMicros(1, 50);
   private static final Latency BACKGROUND_LATENCY = Latency.ofMicros(200, 20_000);
+  private static final Duration WAKE_UP_SAMPLE_INTERVAL = Duration.ofMillis(100);
 
   private final Simulation simulation;
   private final SimulatedNode node;
@@ -35,6 +37,7 @@ final class SimulatedProcess implements Environment {
   private final BackgroundScheduler backgroundScheduler;
   private final NodeMemory memory = new NodeMemory(/* heapBytes= */ 1L << 30);
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private @Nullable WakeUpDelayMeter wakeUpDelayMeter;
   private long monotonicClockId;
   private long clockOffsetNanos;
   private long wallClockShiftMillis;
@@ -166,10 +169,14 @@ final class SimulatedProcess implements Environment {
     deferredTasks.clear();
   }
 
-  /** A slowed machine reports the time that it loses, as a virtual machine does. */
+  /** The first call starts the meter, so that a process without a node schedules nothing. */
   @Override
-  public double readStolenCpuFraction() {
-    return 1 - 1.0 / node.getSlowdownFactor();
+  public Duration getWakeUpDelay() {
+    if (wakeUpDelayMeter == null) {
+      wakeUpDelayMeter =
+          new WakeUpDelayMeter(createEventLoop("delay-meter"), WAKE_UP_SAMPLE_INTERVAL);
+    }
+    return wakeUpDelayMeter.getDelay();
   }
 
   void pause(Duration duration) {

@@ -182,9 +182,6 @@ public interface Gateway {
 
   LeaderClient getLeaderClient();
 
-  /** Returns the fraction of this machine's recent CPU demand that its host denied. Blocking. */
-  double readStolenCpuFraction();
-
   OverloadController getOverloadController();
 
   BackgroundScheduler getBackgroundScheduler();

@@ -99,7 +99,12 @@ public final class NodeGateway implements Gateway {
             leaderTracker,
             leader,
             new PeerMonitor(
-                loop, transport, leaderTracker, self.nodeId(), replica::getClusterState),
+                loop,
+                transport,
+                leaderTracker,
+                self.nodeId(),
+                replica::getClusterState,
+                environment::getWakeUpDelay),
             retrier,
             replica,
             this::getReadCopies);
@@ -147,11 +152,6 @@ public final class NodeGateway implements Gateway {
   @Override
   public OverloadController getOverloadController() {
     return context.environment().getOverloadController();
-  }
-
-  @Override
-  public double readStolenCpuFraction() {
-    return context.environment().readStolenCpuFraction();
   }
 
   @Override

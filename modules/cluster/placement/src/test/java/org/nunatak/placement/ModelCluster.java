@@ -295,7 +295,8 @@ final class ModelCluster implements ClusterObservation {
               usableDiskBytesByNode.getOrDefault(node.getNodeId(), 1L << 42),
               0,
               reportsByNode.getOrDefault(node.getNodeId(), List.of()),
-              Map.of()));
+              Map.of(),
+              0));
     }
   }
 

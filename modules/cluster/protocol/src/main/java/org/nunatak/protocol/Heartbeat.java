@@ -1,6 +1,7 @@
 package org.nunatak.protocol;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Since;
@@ -27,6 +28,7 @@ import org.nunatak.runtime.StoreException;
  * @param relayBootId identifies the run of that relay which forwarded this message, or is {@link
  *     #NOT_RELAYED}
  * @param sequenceNumber counts the heartbeats of the leadership from 1
+ * @param speedsBySlowNode see {@link PeerHealth#getSpeed}
  */
 public record Heartbeat(
     Peer leader,
@@ -45,7 +47,8 @@ public record Heartbeat(
     boolean relaysCommits,
     @Nullable Peer relay,
     long relayBootId,
-    @Since(value = 5, ignorable = true) long sequenceNumber) {
+    @Since(value = 5, ignorable = true) long sequenceNumber,
+    @Since(value = 6, ignorable = true) Map<Long, Double> speedsBySlowNode) {
   public static final long NOT_RELAYED = 0;
 
   /** The free space that bulk writes leave for commits, flushes and compactions. */
@@ -89,6 +92,7 @@ public record Heartbeat(
         relaysCommits,
         newRelay,
         newRelayBootId,
-        sequenceNumber);
+        sequenceNumber,
+        speedsBySlowNode);
   }
 }

@@ -60,7 +60,7 @@ public final class LeaderMonitor {
       state.recordPing();
       transport
           .call(heartbeat.leader(), PeerMonitor.CONTROL_PING, Empty.INSTANCE, ANSWER_TIMEOUT)
-          .thenRun(() -> state.recordPingResponse(nowNanos, 0));
+          .thenRun(state::recordAnswer);
     }
   }
 }

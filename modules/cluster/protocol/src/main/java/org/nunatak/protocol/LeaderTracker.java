@@ -275,6 +275,7 @@ public final class LeaderTracker {
       lastHeartbeat = heartbeat;
       peerHealth.setSuspectedNodes(heartbeat.getSuspectedNodeIds(), PARTITION_TIMEOUT);
       peerHealth.setLaggingNodes(heartbeat.laggingNodeIds());
+      peerHealth.setSlowNodes(heartbeat.speedsBySlowNode());
       listeners.forEach(listener -> listener.accept(heartbeat));
     }
     return CompletableFuture.completedFuture(Empty.INSTANCE);

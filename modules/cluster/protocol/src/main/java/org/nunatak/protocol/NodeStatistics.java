@@ -9,14 +9,17 @@ import org.nunatak.storage.key.Key;
 /**
  * The size and load of one node's filled replicas, reported about once a second.
  *
+ * @param stolenCpuFraction always 0; cluster version 5 encodes it
  * @param retainedBytesBySnapshot see {@code StoreView#getRetainedBytesBySnapshot}
+ * @param delayNanos see {@link PeerHealth#getOwnDelay}; 0 before cluster version 6
  */
 public record NodeStatistics(
     long nodeId,
     long usableDiskBytes,
     double stolenCpuFraction,
     List<RangeStatistics> ranges,
-    @Since(value = 4, ignorable = true) Map<Long, Long> retainedBytesBySnapshot) {
+    @Since(value = 4, ignorable = true) Map<Long, Long> retainedBytesBySnapshot,
+    @Since(value = 6, ignorable = true) long delayNanos) {
   /**
    * One replica. Read work counts a seek as 1 and a scanned row as a fraction of that.
    *

@@ -1,27 +1,27 @@
 package org.nunatak.protocol;
 
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 
 /**
- * One node's view of the health and latency of all others, by which reads choose replicas, stages
- * choose nodes, and the leader chooses relays. It combines the leader's suspicions, the pings of
- * {@link PeerMonitor} and the outcomes of reads. It does no I/O and never affects safety.
- * Thread-safe.
+ * One node's view of the health and speed of all nodes, by which every kind of request chooses
+ * among them. It combines the leader's heartbeats, the pings of {@link PeerMonitor} and the
+ * outcomes of reads. It does no I/O and never affects safety. Thread-safe.
+ *
+ * <p>Each node measures its {@linkplain #getOwnDelay own delay} and reports it to the leader, whose
+ * heartbeats name the slow nodes. So a node knows them without sending them a request.
  */
 public final class PeerHealth {
   private static final long SILENCE_LIMIT_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** A round trip is slow beyond this multiple of the usual one plus the margin. */
-  private static final int SLOW_ROUND_TRIP_RATIO = 3;
-
-  private static final long SLOW_ROUND_TRIP_MARGIN_NANOS = Duration.ofMillis(5).toNanos();
+  /**
+   * The cost of a node of speed 0. From a speed of 0.8, it outweighs the zone and a pending read.
+   */
+  private static final int SPEED_PENALTY = 16;
 
   /** A peer whose reads take this many times the mean has a penalty for each further time. */
   private static final double SLOW_READ_RATIO = 2;
@@ -50,8 +50,8 @@ public final class PeerHealth {
   private final HedgeBudget hedgeBudget;
   private volatile Suspicions suspicions = new Suspicions(Set.of(), 0);
   private volatile Set<Long> laggingNodeIds = Set.of();
-  private volatile Set<Long> watchedNodeIds = Set.of();
-  private volatile boolean isCongested;
+  private volatile Map<Long, Double> speedsBySlowNode = Map.of();
+  private volatile Duration ownDelay = Duration.ZERO;
 
   /** A moving average over short remote reads. A lost update does no harm. */
   private volatile long meanReadLatencyNanos;
@@ -79,6 +79,29 @@ public final class PeerHealth {
     return isSuspected(nodeId) || getPeer(nodeId).getSilenceNanos() > SILENCE_LIMIT_NANOS;
   }
 
+  /** Returns whether the leader names the node, which may be this one, as slow. */
+  public boolean isSlow(long nodeId) {
+    return speedsBySlowNode.containsKey(nodeId);
+  }
+
+  /** Returns 1 unless the node is slow, and else its speed relative to the median node, above 0. */
+  public double getSpeed(long nodeId) {
+    return speedsBySlowNode.getOrDefault(nodeId, 1.0);
+  }
+
+  /** Returns the speed of each slow node. */
+  public Map<Long, Double> getSlowNodes() {
+    return speedsBySlowNode;
+  }
+
+  /**
+   * Returns the mean time until this node reacts to a message from a nearby node: its wake-up
+   * delay, plus half of its shortest recent round trip.
+   */
+  public Duration getOwnDelay() {
+    return ownDelay;
+  }
+
   /** Returns the expected cost of a read from the node, in units of one pending request. */
   public double getReadCost(long nodeId) {
     PeerState peer = getPeer(nodeId);
@@ -86,6 +109,7 @@ public final class PeerHealth {
     double latencyRatio =
         (double) peer.getReadLatencyNanos(nowNanos) / Math.max(1, meanReadLatencyNanos);
     return peer.getPendingRequestCount()
+        + SPEED_PENALTY * (1 - getSpeed(nodeId))
         + (isSparedAfterStart(nodeId, peer.getUptime()) ? SLOW_START_PENALTY : 0)
         + SLOWNESS_PENALTY * Math.max(0, latencyRatio - SLOW_READ_RATIO)
         + (laggingNodeIds.contains(nodeId) || peer.hasRecentLateReply(nowNanos) ? LAG_PENALTY : 0)
@@ -138,49 +162,12 @@ public final class PeerHealth {
     return hedgeDelay.getDelay().compareTo(HedgeDelay.MAXIMUM) >= 0;
   }
 
-  /** Selects the nodes, beside the other voters of a log voter, whose round trips are measured. */
-  public void setWatchedNodes(Collection<Long> nodeIds) {
-    watchedNodeIds = Set.copyOf(nodeIds);
+  void setOwnDelay(Duration delay) {
+    ownDelay = delay;
   }
 
-  /** Returns those of the measured {@code nodeIds} whose round trips far exceed their median. */
-  public List<Long> findSlowNodes(Collection<Long> nodeIds) {
-    long usualNanos = findMedianNanos(nodeIds, PeerState::getRoundTripNanos);
-    return nodeIds.stream()
-        .filter(nodeId -> isSlow(getPeer(nodeId).getRoundTripNanos(), usualNanos))
-        .toList();
-  }
-
-  /**
-   * Returns whether this voter's round trips to {@code voterIds} far exceed those among them, and
-   * its own traffic does not explain that.
-   */
-  public boolean isSlowerThanVoters(Collection<Long> voterIds) {
-    return exceedsVoterRoundTrips(voterIds, 1);
-  }
-
-  /** Like {@link #isSlowerThanVoters}, by twice the ratio. */
-  public boolean isMuchSlowerThanVoters(Collection<Long> voterIds) {
-    return exceedsVoterRoundTrips(voterIds, 2);
-  }
-
-  private boolean exceedsVoterRoundTrips(Collection<Long> voterIds, int factor) {
-    return !isCongested
-        && isSlow(
-            getMedianRoundTripNanos(voterIds),
-            factor * findMedianNanos(voterIds, PeerState::getVoterRoundTripNanos));
-  }
-
-  long getMedianRoundTripNanos(Collection<Long> nodeIds) {
-    return findMedianNanos(nodeIds, PeerState::getRoundTripNanos);
-  }
-
-  void setCongested(boolean isCongested) {
-    this.isCongested = isCongested;
-  }
-
-  boolean isWatched(long nodeId) {
-    return watchedNodeIds.contains(nodeId);
+  void setSlowNodes(Map<Long, Double> speedsByNode) {
+    speedsBySlowNode = speedsByNode;
   }
 
   void setLaggingNodes(List<Long> nodeIds) {
@@ -189,23 +176,5 @@ public final class PeerHealth {
 
   void setSuspectedNodes(List<Long> nodeIds, Duration validity) {
     suspicions = new Suspicions(Set.copyOf(nodeIds), nanoClock.getAsLong() + validity.toNanos());
-  }
-
-  private static boolean isSlow(long roundTripNanos, long usualNanos) {
-    return usualNanos > 0
-        && roundTripNanos > SLOW_ROUND_TRIP_RATIO * usualNanos + SLOW_ROUND_TRIP_MARGIN_NANOS;
-  }
-
-  /** Returns the lower median over the unsuspected nodes that have a value, or 0. */
-  private long findMedianNanos(Collection<Long> nodeIds, ToLongFunction<PeerState> getNanos) {
-    long[] sortedNanos =
-        nodeIds.stream()
-            .filter(nodeId -> !isSuspected(nodeId))
-            .map(this::getPeer)
-            .mapToLong(getNanos)
-            .filter(nanos -> nanos > 0)
-            .sorted()
-            .toArray();
-    return sortedNanos.length == 0 ? 0 : sortedNanos[(sortedNanos.length - 1) / 2];
   }
 }

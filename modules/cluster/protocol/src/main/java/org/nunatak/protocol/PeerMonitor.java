@@ -1,10 +1,14 @@
 package org.nunatak.protocol;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
@@ -17,7 +21,7 @@ import org.nunatak.runtime.StoreException;
  * each node that joins or returns, so that a failover waits for no handshake. Thread-safe.
  */
 public final class PeerMonitor {
-  /** {@code voterRoundTripNanos} is the receiver's median round trip to the log voters, or 0. */
+  /** {@code voterRoundTripNanos} is always 0; cluster version 5 encodes it. */
   record PingResponse(long voterRoundTripNanos, long uptimeNanos) {}
 
   private static final RpcMethod<Empty, PingResponse> PING =
@@ -31,7 +35,13 @@ public final class PeerMonitor {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(300);
-  private static final int TICKS_PER_ROUND_TRIP = 2;
+
+  /** A node measures round trips to this many others in turn, so that slow ones do not matter. */
+  private static final int REFERENCE_NODE_COUNT = 3;
+
+  /** The shortest of these counts: load delays some pings, and a slow network all of them. */
+  private static final int ROUND_TRIP_SAMPLE_COUNT = 9;
+
   private static final Duration MIN_PING_INTERVAL = Duration.ofMillis(40);
 
   /** Bounds the handshakes of this node and, since each has its own turn, of one that returns. */
@@ -43,9 +53,11 @@ public final class PeerMonitor {
   private final PeerHealth health;
   private final long selfId;
   private final Supplier<ClusterState> stateSupplier;
+  private final Supplier<Duration> wakeUpDelay;
+  private final AtomicLongArray roundTripNanos = new AtomicLongArray(ROUND_TRIP_SAMPLE_COUNT);
+  private final AtomicLong roundTripCount = new AtomicLong();
   private long nextNodeNumber;
-  private long tickCount;
-  private volatile long voterRoundTripNanos;
+  private int tickCount;
   private volatile List<Long> slowDiskNodeIds = List.of();
   private volatile List<Long> lowDiskSpaceNodeIds = List.of();
 
@@ -54,7 +66,9 @@ public final class PeerMonitor {
       Transport transport,
       LeaderTracker leaderTracker,
       long selfId,
-      Supplier<ClusterState> stateSupplier) {
+      Supplier<ClusterState> stateSupplier,
+      Supplier<Duration> wakeUpDelay) {
+    this.wakeUpDelay = wakeUpDelay;
     this.loop = loop;
     this.transport = transport;
     this.leaderTracker = leaderTracker;
@@ -73,7 +87,7 @@ public final class PeerMonitor {
           Runnable::run,
           _ ->
               CompletableFuture.completedFuture(
-                  new PingResponse(voterRoundTripNanos, loop.getNanoTime() - startNanos)));
+                  new PingResponse(/* voterRoundTripNanos= */ 0, loop.getNanoTime() - startNanos)));
     }
     transport.register(CONTROL_PING, Runnable::run, CompletableFuture::completedFuture);
     loop.schedule(TICK_INTERVAL, this::tick);
@@ -150,12 +164,7 @@ public final class PeerMonitor {
     loop.schedule(TICK_INTERVAL, this::tick);
     ClusterState state = stateSupplier.get();
     List<NodeInfo> nodes = state.getNodes();
-    List<Long> voterIds = state.getLogVoters().contains(selfId) ? state.getLogVoters() : List.of();
-    boolean isCongested = transport.isCongested();
-    health.setCongested(isCongested);
-    // This node may be what fills the leader's link, so it is no reference then.
-    voterRoundTripNanos = isCongested ? 0 : health.getMedianRoundTripNanos(voterIds);
-    boolean isMeasuring = ++tickCount % TICKS_PER_ROUND_TRIP == 0;
+    measureOwnDelay(state);
     boolean isPartitioned = leaderTracker.isPartitioned();
     for (NodeInfo node : nodes) {
       long nodeId = node.getNodeId();
@@ -163,11 +172,7 @@ public final class PeerMonitor {
       if (isPartitioned || health.isSuspected(nodeId)) {
         peer.setConnected(false);
       }
-      if (isMeasuring
-          && (health.isWatched(nodeId) || voterIds.contains(nodeId))
-          && isPingable(nodeId)) {
-        measureRoundTrip(node.peer());
-      }
+
       if (peer.getSilenceNanos() > 0 && isPingable(nodeId) && peer.isPingDue(RETRY_INTERVAL)) {
         sendPing(node.peer());
       }
@@ -194,14 +199,46 @@ public final class PeerMonitor {
     }
   }
 
+  private void measureOwnDelay(ClusterState state) {
+    List<Peer> references = selectReferenceNodes(state);
+    // A link that this node's own traffic fills would be as slow on any other node.
+    if (!references.isEmpty() && !transport.isCongested()) {
+      measureRoundTrip(references.get(Math.floorMod(tickCount++, references.size())));
+    }
+    long shortestNanos =
+        IntStream.range(0, ROUND_TRIP_SAMPLE_COUNT)
+            .mapToLong(roundTripNanos::get)
+            .min()
+            .orElseThrow();
+    health.setOwnDelay(wakeUpDelay.get().plusNanos(shortestNanos / 2));
+  }
+
+  /** Returns the next nodes by ID, of this zone if it has two, since distance is not slowness. */
+  private List<Peer> selectReferenceNodes(ClusterState state) {
+    NodeInfo self = state.findNode(selfId);
+    if (self == null) {
+      return List.of();
+    }
+    List<NodeInfo> others =
+        state.getNodes().stream().filter(node -> isPingable(node.getNodeId())).toList();
+    List<NodeInfo> zoneNodes =
+        others.stream().filter(node -> node.zone().equals(self.zone())).toList();
+    return (zoneNodes.size() >= 2 ? zoneNodes : others)
+        .stream()
+            .map(NodeInfo::peer)
+            .sorted(Comparator.comparing(peer -> peer.nodeId() - selfId, Long::compareUnsigned))
+            .limit(REFERENCE_NODE_COUNT)
+            .toList();
+  }
+
   private void measureRoundTrip(Peer peer) {
-    PeerState state = health.getPeer(peer.nodeId());
     long sendNanos = loop.getNanoTime();
     transport
         .call(peer, LIVENESS_PING, Empty.INSTANCE, PING_TIMEOUT)
         .thenAccept(response -> {
-          state.recordPingResponse(sendNanos, response.voterRoundTripNanos());
-          state.recordUptime(response.uptimeNanos());
+          int index = (int) (roundTripCount.getAndIncrement() % ROUND_TRIP_SAMPLE_COUNT);
+          roundTripNanos.set(index, loop.getNanoTime() - sendNanos);
+          health.getPeer(peer.nodeId()).recordUptime(response.uptimeNanos());
         });
   }
 

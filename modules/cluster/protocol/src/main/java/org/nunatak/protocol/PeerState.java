@@ -1,12 +1,11 @@
 package org.nunatak.protocol;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /** What one node has observed of one peer. Thread-safe. */
 public final class PeerState {
-  static final int ROUND_TRIP_SAMPLE_COUNT = 9;
+
   private static final long FAILURE_MEMORY_NANOS = Duration.ofMillis(500).toNanos();
   private static final int READ_AVERAGE_LENGTH = 4;
 
@@ -14,9 +13,7 @@ public final class PeerState {
   private static final long READ_LATENCY_HALF_LIFE_NANOS = Duration.ofMillis(500).toNanos();
 
   private final LongSupplier nanoClock;
-  private final long[] roundTripNanos = new long[ROUND_TRIP_SAMPLE_COUNT];
-  private long roundTripCount;
-  private long lastSampleNanos;
+
   private int pendingRequestCount;
   private long readLatencyNanos;
   private long readLatencyTimeNanos;
@@ -27,7 +24,7 @@ public final class PeerState {
   private long firstPingNanos;
   private long lastPingNanos;
   private long startNanos;
-  private volatile long voterRoundTripNanos;
+
   private volatile boolean isConnected;
 
   PeerState(LongSupplier nanoClock) {
@@ -88,17 +85,6 @@ public final class PeerState {
     return nanoClock.getAsLong() - lastPingNanos >= interval.toNanos();
   }
 
-  synchronized void recordPingResponse(long sendNanos, long peerVoterRoundTripNanos) {
-    recordAnswer();
-    // One pause delays many pings, and must count once, or it would look like lasting slowness.
-    if (roundTripCount == 0 || sendNanos - lastSampleNanos >= 0) {
-      lastSampleNanos = lastAnswerNanos;
-      roundTripNanos[(int) (roundTripCount++ % ROUND_TRIP_SAMPLE_COUNT)] =
-          lastAnswerNanos - sendNanos;
-    }
-    voterRoundTripNanos = peerVoterRoundTripNanos;
-  }
-
   synchronized void recordUptime(long uptimeNanos) {
     startNanos = nanoClock.getAsLong() - uptimeNanos;
   }
@@ -106,19 +92,6 @@ public final class PeerState {
   /** Returns the age of the peer's process, which is over a century until it has reported one. */
   public synchronized Duration getUptime() {
     return Duration.ofNanos(nanoClock.getAsLong() - startNanos);
-  }
-
-  /**
-   * Returns the minimum of the last round trips, which is 0 until all have been measured. Load
-   * delays some pings, and a slow machine all of them.
-   */
-  synchronized long getRoundTripNanos() {
-    return Arrays.stream(roundTripNanos).min().orElseThrow();
-  }
-
-  /** Returns the peer's own median round trip to the log voters, or 0. */
-  long getVoterRoundTripNanos() {
-    return voterRoundTripNanos;
   }
 
   synchronized void recordReadLatency(long latencyNanos) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,52 +95,13 @@ class PeerHealthTest {
   }
 
   @Test
-  void aNodeIsSlowWhileAllOfItsRecentPingsAre() {
-    nodeIds.forEach(nodeId -> answerPings(nodeId, 9, 3, 3));
-    answerPings(1, 8, 30, 30);
-    assertThat(health.findSlowNodes(nodeIds)).isEmpty();
-    answerPings(1, 1, 30, 30);
-    assertThat(health.findSlowNodes(nodeIds)).containsExactly(1L);
-    assertThat(health.isSlowerThanVoters(nodeIds)).isFalse();
-    answerPings(1, 1, 3, 3);
-    assertThat(health.findSlowNodes(nodeIds)).isEmpty();
-  }
+  void aSlowNodeCostsMoreThanABusyOneAndLessThanAFailedOne() {
+    health.setSlowNodes(Map.of(2L, 0.7, 3L, 0.1));
+    peer.recordRequest();
+    health.getPeer(4).recordRequest();
+    health.getPeer(4).recordFailure(true);
 
-  @Test
-  void onePauseIsNotSlowness() {
-    nodeIds.forEach(nodeId -> answerPings(nodeId, 9, 3, 3));
-    long pauseStartNanos = nowNanos;
-    advanceMillis(1900);
-    for (int count = 0; count < 9; count++) {
-      peer.recordPingResponse(pauseStartNanos + count * 200L * NANOS_PER_MILLI, 0);
-    }
-    assertThat(health.findSlowNodes(nodeIds)).isEmpty();
-  }
-
-  @Test
-  void thisNodeIsSlowOnlyIfTheOtherVotersReachEachOtherFaster() {
-    nodeIds.forEach(nodeId -> answerPings(nodeId, 9, 30, 30));
-    assertThat(health.isSlowerThanVoters(nodeIds)).isFalse();
-    nodeIds.forEach(nodeId -> answerPings(nodeId, 1, 30, 3));
-    assertThat(health.isSlowerThanVoters(nodeIds)).isTrue();
-    assertThat(health.findSlowNodes(nodeIds)).isEmpty();
-  }
-
-  @Test
-  void aCongestedLinkDoesNotMakeThisNodeSlow() {
-    nodeIds.forEach(nodeId -> answerPings(nodeId, 9, 30, 3));
-    health.setCongested(true);
-    assertThat(health.isSlowerThanVoters(nodeIds)).isFalse();
-    health.setCongested(false);
-    assertThat(health.isSlowerThanVoters(nodeIds)).isTrue();
-  }
-
-  private void answerPings(long nodeId, int count, long roundTripMillis, long reportedMillis) {
-    for (int index = 0; index < count; index++) {
-      long sendNanos = nowNanos;
-      advanceMillis(roundTripMillis);
-      health.getPeer(nodeId).recordPingResponse(sendNanos, reportedMillis * NANOS_PER_MILLI);
-    }
+    assertThat(nodeIds).map(health::getReadCost).isSorted().doesNotHaveDuplicates();
   }
 
   private void advanceMillis(long millis) {

@@ -89,9 +89,10 @@ final class StatisticsReporter {
             new NodeStatistics(
                 context.self().nodeId(),
                 measureDiskSpace(),
-                context.environment().readStolenCpuFraction(),
+                /* stolenCpuFraction= */ 0,
                 lastRanges,
-                lastRetainedBytesBySnapshot));
+                lastRetainedBytesBySnapshot,
+                context.leaderTracker().getPeerHealth().getOwnDelay().toNanos()));
   }
 
   private void measureRanges(List<ReadSampler.Sample> samples, double elapsedSeconds) {

@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
 final class Leadership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
 
+  private final PeerHealth peerHealth;
   private final SlowNodeDetector slowNodes;
   private final LineageCoordinator lineage;
   private final HeartbeatSender heartbeats;
@@ -84,7 +85,8 @@ final class Leadership {
       IncompleteLogNotices incompleteLogNotices,
       boolean mayFollowFullStop) {
     handover = new Handover(context);
-    slowNodes = new SlowNodeDetector(peerHealth);
+    this.peerHealth = peerHealth;
+    slowNodes = new SlowNodeDetector(peerHealth.getSlowNodes(), context.loop().getNanoTime());
     lineage = new LineageCoordinator(context, leadershipId);
     membership = new MembershipCoordinator(context);
     membership.activateOldestVersion(transport.getClusterVersion().getProgram());
@@ -176,7 +178,10 @@ final class Leadership {
         .voterClocks()
         .requestSamples(context.log().getLatestVoters(), context.appender().getClock());
     context.nodes().refresh();
-    slowNodes.setStolenFractions(context.nodes().getStolenFractions());
+    slowNodes.updateDelays(
+        context.nodes().getDelayNanos(),
+        context.nodes().countReachableNodes(),
+        context.loop().getNanoTime());
     acknowledgements.expirePending();
     changes.samplePosition();
     statusCollector.tick();
@@ -196,11 +201,18 @@ final class Leadership {
         retention.tick();
       }
       handover.checkLeader(
-          slowNodes.checkLeaderSlowness(context.getState().getLogVoters()), slowNodes::isSlow);
+          slowNodes.checkLeaderSlowness(peerHealth.getOwnDelay(), listFollowerIds()),
+          slowNodes::isSlow);
     }
     if (service.isActive()) {
       snapshots.tick();
     }
+  }
+
+  private List<Long> listFollowerIds() {
+    return context.getState().getLogVoters().stream()
+        .filter(nodeId -> nodeId != context.nodes().getLeaderId())
+        .toList();
   }
 
   /** See {@link SnapshotCoordinator#createOffer}. */
@@ -272,7 +284,7 @@ final class Leadership {
 
   void close() {
     service.markEnded();
-    slowNodes.stopWatching();
+
     StoreException failure =
         new StoreException(StoreException.Code.TIMEOUT, "the leader changed during the request");
     snapshots.getIssuer().close(failure);

@@ -61,6 +61,7 @@ import org.nunatak.sequencer.delivery.LogStreamServer;
 import org.nunatak.sequencer.delivery.ServedLog;
 import org.nunatak.sequencer.delivery.VoterLog;
 import org.nunatak.sequencer.leader.ControlPlaneCounters;
+import org.nunatak.sequencer.leader.Handover;
 import org.nunatak.sequencer.leader.IncompleteLogNotices;
 import org.nunatak.sequencer.leader.KeyExpiry;
 import org.nunatak.sequencer.leader.LeaderContext;
@@ -178,6 +179,7 @@ public final class Sequencer implements AutoCloseable {
    * Must be called on the event loop.
    */
   public void onHeartbeat(Heartbeat heartbeat) {
+    updatePreferredLeaders();
     if (leadership != null) {
       leadership.getHandover().checkDisk(isDiskStalled, diskSpace);
     }
@@ -448,6 +450,11 @@ public final class Sequencer implements AutoCloseable {
         });
   }
 
+  private void updatePreferredLeaders() {
+    log.setPreferredLeaders(
+        Handover.selectPreferredLeaders(committedLog.getHead().state(), peerHealth));
+  }
+
   private final class LogListener implements ReplicatedLog.Listener {
     @Override
     public boolean hasData(byte[] payload) {
@@ -472,7 +479,7 @@ public final class Sequencer implements AutoCloseable {
       if (!metadata.nodes().isEmpty()) {
         transport.getClusterVersion().confirmVersion(metadata.getClusterVersion());
       }
-      log.setPreferredLeaders(committedLog.getHead().state().getDedicatedVoters());
+      updatePreferredLeaders();
       tailServer.onCommitted();
       logServer.onCommitted();
       if (leadership != null) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -128,7 +129,8 @@ final class ResubmissionTest {
             true,
             peer,
             relayBootId,
-            0));
+            0,
+            Map.of()));
     simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
   }
 

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import org.nunatak.node.Node;
+import org.nunatak.protocol.PeerHealth;
 
 /** The metrics of a node's role in the log, and of what it has done as the leader. */
 record ControlPlaneMetrics(Node node) implements MeterBinder {
@@ -34,6 +35,14 @@ record ControlPlaneMetrics(Node node) implements MeterBinder {
             node,
             source -> source.getControlPlaneStatistics().relayChangeCount())
         .description("Changes of the set of relays that this node has made as the leader")
+        .register(registry);
+    PeerHealth health = node.getGateway().getPeerMonitor().getHealth();
+    Gauge.builder("nunatak.delay", () -> health.getOwnDelay().toNanos() / 1e9)
+        .baseUnit("seconds")
+        .description("The mean time until this node reacts to a message")
+        .register(registry);
+    Gauge.builder("nunatak.speed", () -> health.getSpeed(node.getGateway().getNodeId()))
+        .description("Below 1 while the cluster avoids this node as slow")
         .register(registry);
     Gauge.builder(
             "nunatak.dedicated.voter",

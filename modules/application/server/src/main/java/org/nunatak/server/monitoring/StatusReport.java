@@ -46,6 +46,7 @@ public record StatusReport(
    * @param logRole leader, voter or none
    * @param replicaLag the committed log records that the node has not applied, if known
    * @param diskFull whether the node last reported that it has no disk space for new data
+   * @param delayMillis the mean time until the node reacts to a message, or 0 if that is unknown
    */
   public record NodeReport(
       String id,
@@ -61,7 +62,8 @@ public record StatusReport(
       long storedBytes,
       long usableDiskBytes,
       boolean diskFull,
-      double readWorkPerSecond) {}
+      double readWorkPerSecond,
+      double delayMillis) {}
 
   /**
    * One range.

@@ -117,7 +117,8 @@ final class StatusReports {
         replicas.stream().mapToLong(NodeStatistics.RangeStatistics::byteCount).sum(),
         statistics == null ? 0 : statistics.usableDiskBytes(),
         statistics != null && statistics.usableDiskBytes() == 0,
-        replicas.stream().mapToDouble(NodeStatistics.RangeStatistics::readWorkPerSecond).sum());
+        replicas.stream().mapToDouble(NodeStatistics.RangeStatistics::readWorkPerSecond).sum(),
+        statistics == null ? 0 : statistics.delayNanos() / 1e6);
   }
 
   private static List<NodeStatistics.RangeStatistics> listReplicas(ClusterStatus.NodeStatus node) {

@@ -145,7 +145,8 @@ public final class HeartbeatSender {
             relaysCommits,
             null,
             Heartbeat.NOT_RELAYED,
-            ++heartbeatCount);
+            ++heartbeatCount,
+            slowNodes.getSlowNodes());
     for (List<Peer> group : groups) {
       Peer relay = group.getFirst();
       transport.send(
@@ -201,14 +202,9 @@ public final class HeartbeatSender {
 
   private void updateGroups(Set<Long> suspectedIds) {
     ClusterState state = context.getState();
-    Set<Long> excludedIds = Sets.union(suspectedIds, slowNodes.updateSlowNodes(state, relays));
+    Set<Long> excludedIds = Sets.union(suspectedIds, slowNodes.getSlowNodes().keySet());
     List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(
-            state,
-            context.settings().relayThreshold(),
-            excludedIds,
-            relays,
-            slowNodes::getContention);
+        RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), excludedIds, relays);
     long nowNanos = context.loop().getNanoTime();
     if (newRelays.equals(relays)
         && state.getNodes().equals(groupedState.getNodes())

@@ -1,89 +1,125 @@
 package org.nunatak.sequencer.coordination;
 
-import com.google.common.math.Quantiles;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.nunatak.protocol.ClusterState;
-import org.nunatak.protocol.LeaderTracker;
-import org.nunatak.protocol.NodeInfo;
-import org.nunatak.protocol.PeerHealth;
+import java.util.Objects;
 
 /**
- * Finds the slow machines that clients of other nodes depend on: relays and the leader itself.
- * Majorities and hedged reads already mask any other (journal/peer-health.md).
- *
- * <p>A node is slow if its round trips are, and contended if its host withholds much more CPU time
- * than most. Contention shows before a node has a role, so it ranks the candidates for one.
+ * Compares the {@linkplain org.nunatak.protocol.PeerHealth#getOwnDelay delays} that the nodes
+ * report, and selects the slow ones, which all requests then avoid (journal/node-speed.md). Only
+ * differences count, so nodes that are equally busy are never slow.
  */
 public final class SlowNodeDetector {
-  /** A node is contended from this excess over the median until the excess is below half of it. */
-  private static final double EXCESS_STOLEN_FRACTION = 0.05;
+  /** A node is slow from this excess over the median delay, until it is below half of that. */
+  private static final double EXCESS_RATIO = 0.5;
 
-  /** Hosts often withhold CPU time for some seconds, which costs less than a handover. */
-  private static final long SLOW_LEADER_TICK_LIMIT =
-      Duration.ofSeconds(15).dividedBy(LeaderTracker.HEARTBEAT_INTERVAL);
+  private static final double EXCESS_MARGIN_NANOS = 1e6;
 
-  private final PeerHealth health;
-  private long slowLeaderTickCount;
-  private Map<Long, Double> stolenFractionsByNode = Map.of();
-  private Set<Long> contendedIds = Set.of();
-  private List<Long> slowNodeIds = List.of();
+  /** One of this many nodes can be slow, so the others get at most a quarter more work. */
+  private static final int NODES_PER_SLOW_NODE = 5;
 
-  public SlowNodeDetector(PeerHealth health) {
-    this.health = health;
+  /** A delay rises at once and falls at this rate, because an avoided node looks faster. */
+  private static final double DELAY_HALF_LIFE_NANOS = 3e9;
+
+  /** What a hop of a request takes besides the delay. It scales delays to speeds. */
+  private static final double WORK_NANOS = 5e6;
+
+  private static final double MIN_SPEED = 0.1;
+
+  /** A leader has more work than a follower, and a handover stalls all requests. */
+  private static final int LEADER_DELAY_RATIO = 2;
+
+  private static final long LEADER_MARGIN_NANOS = Duration.ofMillis(4).toNanos();
+  private static final Duration SLOW_LEADER_TIMEOUT = Duration.ofMillis(1500);
+
+  private Map<Long, Long> reportedNanosByNode = Map.of();
+  private Map<Long, Double> peakNanosByNode = Map.of();
+  private Map<Long, Double> speedsBySlowNode;
+  private long updateNanos;
+  private long fastLeaderNanos;
+
+  /** {@code earlierSpeeds} are those of the previous leader. They last until most nodes report. */
+  public SlowNodeDetector(Map<Long, Double> earlierSpeeds, long nowNanos) {
+    speedsBySlowNode = earlierSpeeds;
+    updateNanos = nowNanos;
+    fastLeaderNanos = nowNanos;
   }
 
-  /** Returns the nodes that must not be relays. Slow ones are watched until they are fast again. */
-  Set<Long> updateSlowNodes(ClusterState state, List<NodeInfo> relays) {
-    Set<Long> watchedIds = new LinkedHashSet<>(slowNodeIds);
-    watchedIds.removeIf(nodeId -> state.findNode(nodeId) == null);
-    watchedIds.addAll(state.getLogVoters());
-    relays.forEach(relay -> watchedIds.add(relay.getNodeId()));
-    health.setWatchedNodes(watchedIds);
-    slowNodeIds = health.findSlowNodes(watchedIds);
-    return Set.copyOf(slowNodeIds);
+  /**
+   * Selects the slow nodes.
+   *
+   * @param delayNanosByNode the last delay of each reachable node that has reported one
+   * @param reachableCount the number of all reachable nodes
+   */
+  public void updateDelays(Map<Long, Long> delayNanosByNode, int reachableCount, long nowNanos) {
+    double decay = Math.pow(0.5, (double) (nowNanos - updateNanos) / DELAY_HALF_LIFE_NANOS);
+    updateNanos = nowNanos;
+    reportedNanosByNode = delayNanosByNode;
+    Map<Long, Double> peaks = new HashMap<>();
+    delayNanosByNode.forEach((nodeId, nanos) ->
+        peaks.put(
+            nodeId, Math.max((double) nanos, decay * peakNanosByNode.getOrDefault(nodeId, 0.0))));
+    peakNanosByNode = peaks;
+    if (2 * peaks.size() > reachableCount) {
+      speedsBySlowNode = selectSlowNodes(Math.max(1, reachableCount / NODES_PER_SLOW_NODE));
+    }
   }
 
-  public void setStolenFractions(Map<Long, Double> fractionsByNode) {
-    stolenFractionsByNode = Map.copyOf(fractionsByNode);
-    double median =
-        fractionsByNode.isEmpty() ? 0 : Quantiles.median().compute(fractionsByNode.values());
-    contendedIds =
-        fractionsByNode.keySet().stream()
-            .filter(nodeId ->
-                getStolenFraction(nodeId) - median
-                    > EXCESS_STOLEN_FRACTION / (isContended(nodeId) ? 2 : 1))
-            .collect(Collectors.toUnmodifiableSet());
+  private Map<Long, Double> selectSlowNodes(int maxCount) {
+    double medianNanos = findLowerMedian(peakNanosByNode.values());
+    double limitNanos = EXCESS_RATIO * medianNanos + EXCESS_MARGIN_NANOS;
+    // The doubled excess also keeps a slow node from changing places with a similar one.
+    Map<Long, Double> excessNanosByNode =
+        Maps.transformEntries(
+            peakNanosByNode, (nodeId, nanos) -> (nanos - medianNanos) * (isSlow(nodeId) ? 2 : 1));
+    return excessNanosByNode.entrySet().stream()
+        .filter(entry -> entry.getValue() > limitNanos)
+        .sorted(Map.Entry.<Long, Double>comparingByValue().reversed())
+        .limit(maxCount)
+        .map(Map.Entry::getKey)
+        .collect(
+            ImmutableMap.toImmutableMap(
+                nodeId -> nodeId,
+                nodeId ->
+                    Math.max(
+                        MIN_SPEED,
+                        (medianNanos + WORK_NANOS)
+                            / (peakNanosByNode.getOrDefault(nodeId, 0.0) + WORK_NANOS))));
   }
 
-  private double getStolenFraction(long nodeId) {
-    return stolenFractionsByNode.getOrDefault(nodeId, 0.0);
-  }
-
-  /** Returns the fraction of CPU time that a contended node's host withholds, or else 0. */
-  double getContention(long nodeId) {
-    return isContended(nodeId) ? getStolenFraction(nodeId) : 0;
-  }
-
-  boolean isContended(long nodeId) {
-    return contendedIds.contains(nodeId);
-  }
-
-  /** Returns whether another leader would be worth a handover. Called at each tick. */
-  public boolean checkLeaderSlowness(List<Long> voterIds) {
-    slowLeaderTickCount = health.isSlowerThanVoters(voterIds) ? slowLeaderTickCount + 1 : 0;
-    return slowLeaderTickCount > SLOW_LEADER_TICK_LIMIT || health.isMuchSlowerThanVoters(voterIds);
+  /** Returns the speed of each slow node, relative to the median node. */
+  Map<Long, Double> getSlowNodes() {
+    return speedsBySlowNode;
   }
 
   public boolean isSlow(long nodeId) {
-    return slowNodeIds.contains(nodeId);
+    return speedsBySlowNode.containsKey(nodeId);
   }
 
-  public void stopWatching() {
-    health.setWatchedNodes(List.of());
+  /**
+   * Returns whether the leader has long been much slower than half of {@code followerIds}. It then
+   * returns false until that has lasted as long again. Follows each {@link #updateDelays}.
+   */
+  public boolean checkLeaderSlowness(Duration leaderDelay, List<Long> followerIds) {
+    List<Long> followerNanos =
+        followerIds.stream().map(reportedNanosByNode::get).filter(Objects::nonNull).toList();
+    boolean isSlow =
+        !followerNanos.isEmpty()
+            && leaderDelay.toNanos()
+                > LEADER_DELAY_RATIO * findLowerMedian(followerNanos) + LEADER_MARGIN_NANOS;
+    if (isSlow && updateNanos - fastLeaderNanos < SLOW_LEADER_TIMEOUT.toNanos()) {
+      return false;
+    }
+    fastLeaderNanos = updateNanos;
+    return isSlow;
+  }
+
+  private static <T extends Comparable<T>> T findLowerMedian(Collection<T> values) {
+    return values.stream().sorted().toList().get((values.size() - 1) / 2);
   }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.leader;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -8,7 +9,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.ElectionCause;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.PeerHealth;
 import org.nunatak.runtime.DiskSpaceMonitor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,19 @@ public final class Handover {
   }
 
   /**
+   * Returns the best successors: dedicated voters that are not slow, or else others that are not.
+   */
+  public static Set<Long> selectPreferredLeaders(ClusterState state, PeerHealth health) {
+    if (state.getLogVoters().stream().noneMatch(health::isSlow)) {
+      return state.getDedicatedVoters();
+    }
+    Set<Long> fastIds =
+        Sets.difference(Set.copyOf(state.getLogVoters()), health.getSlowNodes().keySet());
+    Set<Long> dedicatedIds = Sets.intersection(fastIds, state.getDedicatedVoters());
+    return Set.copyOf(dedicatedIds.isEmpty() ? fastIds : dedicatedIds);
+  }
+
+  /**
    * Hands over if {@code isLeaderSlow}, or if this node stores ranges and a dedicated voter can
    * lead instead.
    */
@@ -48,15 +64,17 @@ public final class Handover {
     Set<Long> dedicatedIds = context.getState().getDedicatedVoters();
     boolean hasPreferredSuccessor =
         !dedicatedIds.contains(context.nodes().getLeaderId())
-            && dedicatedIds.stream().anyMatch(context.nodes()::isReachable)
-            && dedicatedIds.stream().noneMatch(isNodeSlow);
-    if ((isLeaderSlow || hasPreferredSuccessor)
-        && nowNanos - lastHandoverNanos >= MIN_HANDOVER_INTERVAL.toNanos()) {
+            && dedicatedIds.stream()
+                .anyMatch(
+                    nodeId -> context.nodes().isReachable(nodeId) && !isNodeSlow.test(nodeId));
+    boolean isDue = nowNanos - lastHandoverNanos >= MIN_HANDOVER_INTERVAL.toNanos();
+    // If the previous leader was slow too, the role itself may be the cause.
+    if (isLeaderSlow && (isDue || context.log().getElectionCause() != ElectionCause.SLOW_LEADER)) {
+      LOGGER.warn("handing over the leadership, because this node is slower than the other voters");
+      context.log().transferLeadership(ElectionCause.SLOW_LEADER);
+    } else if (hasPreferredSuccessor && isDue) {
       lastHandoverNanos = nowNanos;
-      context
-          .log()
-          .transferLeadership(
-              isLeaderSlow ? ElectionCause.SLOW_LEADER : ElectionCause.PREFERRED_LEADER);
+      context.log().transferLeadership(ElectionCause.PREFERRED_LEADER);
     }
   }
 

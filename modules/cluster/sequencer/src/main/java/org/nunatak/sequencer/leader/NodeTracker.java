@@ -1,7 +1,6 @@
 package org.nunatak.sequencer.leader;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.placement.ClusterObservation;
 import org.nunatak.protocol.ClusterState;
@@ -231,8 +231,15 @@ public final class NodeTracker implements ClusterObservation {
     return isMajorityReachable;
   }
 
-  public Map<Long, Double> getStolenFractions() {
-    return Maps.transformValues(statisticsByNode, NodeStatistics::stolenCpuFraction);
+  /** Returns the {@link NodeStatistics#delayNanos} of the reachable nodes that have one. */
+  public Map<Long, Long> getDelayNanos() {
+    return statisticsByNode.values().stream()
+        .filter(statistics -> statistics.delayNanos() > 0 && isReachable(statistics.nodeId()))
+        .collect(Collectors.toMap(NodeStatistics::nodeId, NodeStatistics::delayNanos));
+  }
+
+  public int countReachableNodes() {
+    return getState().getNodes().size() - silentNodeIds.size();
   }
 
   public boolean hasSilentNodes() {

@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,24 +26,14 @@ public final class RelayPlanner {
   /** A member costs its relay less than a relay costs the leader (journal/commit-stalls.md). */
   private static final int GROUP_SIZE = 22;
 
-  /** A contended relay stays unless a spare one's host withholds this much less of its CPU time. */
-  private static final double CONTENTION_MARGIN = 0.1;
-
   private RelayPlanner() {}
 
   /**
    * Returns the relays, spread over the zones; none for at most {@code nodeLimit} nodes. Within a
-   * zone, {@code currentRelays} follow the dedicated ones. Contention replaces a relay only by a
-   * spare dedicated one, because a node with ranges has stalls of its own.
-   *
-   * @param contention see {@code SlowNodeDetector#getContention}
+   * zone, {@code currentRelays} follow the dedicated ones.
    */
   public static List<NodeInfo> chooseRelays(
-      ClusterState state,
-      int nodeLimit,
-      Set<Long> excludedIds,
-      List<NodeInfo> currentRelays,
-      LongToDoubleFunction contention) {
+      ClusterState state, int nodeLimit, Set<Long> excludedIds, List<NodeInfo> currentRelays) {
     if (state.getNodes().size() <= nodeLimit) {
       return List.of();
     }
@@ -57,17 +46,10 @@ public final class RelayPlanner {
         currentRelays.stream().map(NodeInfo::getNodeId).collect(Collectors.toSet());
     List<NodeInfo> candidates = new ArrayList<>(members);
     candidates.removeIf(node -> node.state() != NodeInfo.State.ACTIVE);
-    List<NodeInfo> dedicatedNodes =
-        candidates.stream().filter(node -> state.isDedicatedNode(node.getNodeId())).toList();
-    if (dedicatedNodes.size() >= relayCount) {
-      candidates = removeContendedNodes(dedicatedNodes, relayCount, currentIds, contention);
-    }
+
     Comparator<NodeInfo> dedicatedFirst =
         Comparator.comparing(node -> !state.isDedicatedNode(node.getNodeId()));
-    candidates.sort(
-        dedicatedFirst
-            .thenComparing(node -> !currentIds.contains(node.getNodeId()))
-            .thenComparing(node -> contention.applyAsDouble(node.getNodeId()) > 0));
+    candidates.sort(dedicatedFirst.thenComparing(node -> !currentIds.contains(node.getNodeId())));
     Map<String, Integer> countsByZone = new HashMap<>();
     Map<Long, Integer> zoneRanksByNode = new HashMap<>();
     for (NodeInfo node : candidates) {
@@ -82,24 +64,6 @@ public final class RelayPlanner {
             .map(NodeInfo::getNodeId)
             .collect(Collectors.toSet());
     return members.stream().filter(node -> relayIds.contains(node.getNodeId())).toList();
-  }
-
-  /** Returns at least {@code relayCount} of {@code nodes}, without the most contended ones. */
-  private static List<NodeInfo> removeContendedNodes(
-      List<NodeInfo> nodes, int relayCount, Set<Long> currentIds, LongToDoubleFunction contention) {
-    Set<Long> removedIds =
-        nodes.stream()
-            .map(NodeInfo::getNodeId)
-            .filter(nodeId -> contention.applyAsDouble(nodeId) > 0)
-            .sorted(
-                Comparator.comparingDouble(nodeId ->
-                    (currentIds.contains(nodeId) ? CONTENTION_MARGIN : 0)
-                        - contention.applyAsDouble(nodeId)))
-            .limit(nodes.size() - relayCount)
-            .collect(Collectors.toSet());
-    return nodes.stream()
-        .filter(node -> !removedIds.contains(node.getNodeId()))
-        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /**

@@ -1,30 +1,90 @@
 package org.nunatak.sequencer.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.primitives.Doubles;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.nunatak.protocol.PeerHealth;
 
 final class SlowNodeDetectorTest {
-  private final SlowNodeDetector detector = new SlowNodeDetector(new PeerHealth(() -> 0));
+  private static final List<Long> FOLLOWER_IDS = List.of(1L, 2L, 3L, 4L);
+
+  private long nowNanos = -123_456_789_000L;
+  private final SlowNodeDetector detector = new SlowNodeDetector(Map.of(), nowNanos);
 
   @Test
-  void nodesOnEquallyBusyHostsAreNotContended() {
-    detector.setStolenFractions(Map.of(1L, 0.3, 2L, 0.31, 3L, 0.33));
-    assertThat(List.of(1L, 2L, 3L)).noneMatch(detector::isContended);
+  void equallyBusyNodesAreNotSlow() {
+    reportDelays(Duration.ZERO, 40, 45, 50, 60, 70);
+
+    assertThat(detector.getSlowNodes()).isEmpty();
   }
 
   @Test
-  void aContendedNodeStaysSoUntilItIsWellBelowTheLimit() {
-    assertThat(
-            Stream.of(0.04, 0.1, 0.04, 0.01)
-                .map(fraction -> {
-                  detector.setStolenFractions(Map.of(1L, 0.0, 2L, 0.0, 3L, fraction));
-                  return detector.isContended(3L);
-                }))
-        .containsExactly(false, true, true, false);
+  void atMostAFifthOfTheNodesIsSlow() {
+    reportDelays(Duration.ZERO, 1, 1, 1, 1, 1, 1, 10, 25, 20, 15);
+
+    assertThat(detector.getSlowNodes()).containsOnlyKeys(7L, 8L);
+    assertThat(detector.getSlowNodes().get(7L)).isCloseTo(0.2, within(0.001));
+  }
+
+  @Test
+  void aSlowNodeStaysSoUntilItHasLongBeenWellBelowTheLimit() {
+    reportDelays(Duration.ZERO, 2, 2, 3.5);
+    assertThat(detector.isSlow(2)).isFalse();
+    reportDelays(Duration.ofSeconds(1), 2, 2, 20);
+    reportDelays(Duration.ofSeconds(5), 2, 2, 2);
+    assertThat(detector.isSlow(2)).isTrue();
+    reportDelays(Duration.ofMinutes(1), 2, 2, 3.5);
+    assertThat(detector.isSlow(2)).isTrue();
+    reportDelays(Duration.ofSeconds(1), 2, 2, 2);
+    assertThat(detector.isSlow(2)).isFalse();
+  }
+
+  @Test
+  void similarNodesDoNotAlternateAsTheSlowOne() {
+    reportDelays(Duration.ZERO, 1, 1, 1, 20, 19);
+    reportDelays(Duration.ofSeconds(1), 1, 1, 1, 19, 24);
+
+    assertThat(detector.getSlowNodes()).containsOnlyKeys(3L);
+  }
+
+  @Test
+  void aNewLeaderKeepsTheSlowNodesUntilMostNodesHaveReported() {
+    SlowNodeDetector successor = new SlowNodeDetector(Map.of(7L, 0.5), nowNanos);
+
+    successor.updateDelays(Map.of(1L, 1000L), 3, nowNanos);
+    assertThat(successor.isSlow(7)).isTrue();
+    successor.updateDelays(Map.of(1L, 1000L, 7L, 1000L), 3, nowNanos);
+    assertThat(successor.isSlow(7)).isFalse();
+  }
+
+  @Test
+  void aLeaderIsSlowOnlyWhileItLastsAndHalfOfTheFollowersAreMuchFaster() {
+    assertThat(checkLeader(30, 1, 20, 20, 20)).isFalse();
+    assertThat(checkLeader(30, 1, 20, 20, 20)).isFalse();
+    assertThat(checkLeader(30, 1, 2, 20, 20)).isFalse();
+    assertThat(checkLeader(30, 1, 2, 20, 20)).isTrue();
+    assertThat(checkLeader(30, 1, 2, 20, 20)).isFalse();
+  }
+
+  private boolean checkLeader(long leaderMillis, double... followerMillis) {
+    reportDelays(
+        Duration.ofSeconds(1),
+        Doubles.concat(new double[] {(double) leaderMillis}, followerMillis));
+    return detector.checkLeaderSlowness(Duration.ofMillis(leaderMillis), FOLLOWER_IDS);
+  }
+
+  /** The ID of each node is its index in {@code delayMillis}. */
+  private void reportDelays(Duration elapsed, double... delayMillis) {
+    nowNanos += elapsed.toNanos();
+    Map<Long, Long> nanosByNode = new HashMap<>();
+    for (int index = 0; index < delayMillis.length; index++) {
+      nanosByNode.put((long) index, (long) (delayMillis[index] * 1e6));
+    }
+    detector.updateDelays(nanosByNode, delayMillis.length, nowNanos);
   }
 }

@@ -8,13 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongToDoubleFunction;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
@@ -32,22 +29,20 @@ final class RelayPlannerTest {
   @Test
   void choosesNoRelayInASmallCluster() {
     assertThat(
-            RelayPlanner.chooseRelays(
-                createState(NODE_LIMIT, 3), NODE_LIMIT, Set.of(), List.of(), _ -> 0))
+            RelayPlanner.chooseRelays(createState(NODE_LIMIT, 3), NODE_LIMIT, Set.of(), List.of()))
         .isEmpty();
   }
 
   @Test
   void regroupsOnlyTheMembersOfASuspectedRelay() {
     ClusterState state = createState(201, 3);
-    List<NodeInfo> relays =
-        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
+    List<NodeInfo> relays = RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of());
     Map<Long, Peer> before =
         mapRelays(RelayPlanner.assignGroups(state, relays, Map.of(), Set.of()));
     NodeInfo failed = relays.getLast();
 
     List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(failed.getNodeId()), relays, _ -> 0);
+        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(failed.getNodeId()), relays);
     Map<Long, Peer> after =
         mapRelays(RelayPlanner.assignGroups(state, newRelays, before, Set.of()));
 
@@ -59,29 +54,8 @@ final class RelayPlannerTest {
                         && !Objects.equals(before.get(nodeId), after.get(nodeId))))
         .as("nodes that changed relay, of which one may have become the new relay")
         .hasSizeLessThanOrEqualTo(1);
-    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), newRelays, _ -> 0))
+    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), newRelays))
         .isEqualTo(newRelays);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3, 4})
-  void contentionRanksNewRelaysButReplacesNone(int zoneCount) {
-    ClusterState state = createState(201, zoneCount);
-    List<NodeInfo> relays =
-        RelayPlanner.chooseRelays(
-            state, NODE_LIMIT, Set.of(), List.of(), nodeId -> nodeId % 10 == 0 ? 0.5 : 0);
-    assertThat(relays).hasSize(9).noneMatch(relay -> relay.getNodeId() % 10 == 0);
-
-    for (long remainder : LongStream.range(1, 10).toArray()) {
-      assertThat(
-              RelayPlanner.chooseRelays(
-                  state,
-                  NODE_LIMIT,
-                  Set.of(),
-                  relays,
-                  nodeId -> nodeId % 10 == remainder ? 0.5 : 0))
-          .isEqualTo(relays);
-    }
   }
 
   @ParameterizedTest
@@ -100,7 +74,7 @@ final class RelayPlannerTest {
     List<List<NodeInfo>> groups =
         RelayPlanner.assignGroups(
             state,
-            RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0),
+            RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of()),
             Map.of(),
             Set.of());
 
@@ -118,34 +92,20 @@ final class RelayPlannerTest {
   }
 
   @Test
-  void spareDedicatedRelaysReplaceTheMostContendedOnes() {
+  void spareDedicatedRelaysReplaceSlowOnes() {
     ClusterState state = createDedicatedState();
-    List<NodeInfo> relays =
-        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
-    List<Long> relayIds = relays.stream().map(NodeInfo::getNodeId).toList();
-    LongToDoubleFunction contention = nodeId -> 0.11 * (relayIds.indexOf(nodeId) + 1);
+    List<NodeInfo> relays = RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of());
+    Set<Long> slowIds =
+        relays.subList(5, 9).stream().map(NodeInfo::getNodeId).collect(Collectors.toSet());
 
-    List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), relays, contention);
+    List<NodeInfo> newRelays = RelayPlanner.chooseRelays(state, NODE_LIMIT, slowIds, relays);
 
     assertThat(newRelays)
         .hasSize(9)
         .allMatch(relay -> state.isDedicatedNode(relay.getNodeId()))
         .doesNotContainAnyElementsOf(relays.subList(5, 9));
-    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), newRelays, contention))
+    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, slowIds, newRelays))
         .isEqualTo(newRelays);
-  }
-
-  @Test
-  void aSlightlyLessContendedSpareReplacesNoRelay() {
-    ClusterState state = createDedicatedState();
-    List<NodeInfo> relays =
-        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
-    LongToDoubleFunction contention =
-        nodeId -> relays.contains(state.findNode(nodeId)) ? 0.3 : 0.25;
-
-    assertThat(RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), relays, contention))
-        .isEqualTo(relays);
   }
 
   @Test
@@ -156,14 +116,11 @@ final class RelayPlannerTest {
             .filter(node -> node.zone().equals("zone0"))
             .map(NodeInfo::getNodeId)
             .collect(Collectors.toSet());
-    List<NodeInfo> relays =
-        RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of(), _ -> 0);
+    List<NodeInfo> relays = RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of());
     Map<Long, Peer> before =
         mapRelays(RelayPlanner.assignGroups(state, relays, Map.of(), Set.of()));
 
-    List<NodeInfo> newRelays =
-        RelayPlanner.chooseRelays(
-            state, NODE_LIMIT, suspectedIds, relays, nodeId -> nodeId % 3 == 1 ? 0.5 : 0);
+    List<NodeInfo> newRelays = RelayPlanner.chooseRelays(state, NODE_LIMIT, suspectedIds, relays);
 
     assertThat(newRelays).hasSize(6).allMatch(relay -> state.isDedicatedNode(relay.getNodeId()));
     assertThat(RelayPlanner.assignGroups(state, newRelays, before, suspectedIds))

@@ -29,7 +29,6 @@ public final class StageServer implements AutoCloseable {
   /** From this size on, log voters and relays are less than half of the nodes. */
   private static final int MIN_NODE_COUNT_FOR_RESERVATION = 24;
 
-  private static final double MAX_STOLEN_CPU_FRACTION = 0.08;
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int PLAN_CACHE_BYTES = 2 << 20;
@@ -96,13 +95,17 @@ public final class StageServer implements AutoCloseable {
     }
   }
 
-  /** On a contended host, tasks would delay this node's own short queries. */
+  /** On a slow node, tasks would delay this node's own short queries. */
   private boolean isReserved() {
     return isBusyVoterOrRelay()
         || (services.gateway().getClusterState().getNodes().size()
                 > FragmentRunner.MAX_NODE_COUNT_WITH_LEADER
             && services.gateway().getOverloadController().isBusy()
-            && services.gateway().readStolenCpuFraction() > MAX_STOLEN_CPU_FRACTION);
+            && services
+                .gateway()
+                .getPeerMonitor()
+                .getHealth()
+                .isSlow(services.gateway().getNodeId()));
   }
 
   /** All snapshots and commits pass through log voters and relays. */

@@ -300,7 +300,8 @@ class StageSimulationTest {
             transport,
             new LeaderTracker(loop, transport),
             index + 1,
-            () -> ClusterState.EMPTY);
+            () -> ClusterState.EMPTY,
+            () -> Duration.ZERO);
     tables[index] =
         new SessionTable(
             transport,
