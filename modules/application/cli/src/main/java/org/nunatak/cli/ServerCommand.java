@@ -3,9 +3,9 @@ package org.nunatak.cli;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.security.GeneralSecurityException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.ProcessThreads;
@@ -15,7 +15,6 @@ import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.monitoring.Logging;
 import org.nunatak.server.settings.ServerSettings;
 import org.nunatak.server.settings.SettingValues;
-import org.nunatak.server.settings.SharedSettings;
 import org.nunatak.server.warmup.WarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +30,9 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true)
 final class ServerCommand implements Callable<Integer> {
   private static final int HALT_EXIT_STATUS = 70;
-  private static final long MIN_WARM_UP_DISK_BYTES = 256 << 20;
+
+  /** An empty node warms up while it waits for its cluster. */
+  private static final long WARM_UP_DELAY_LIMIT_SECONDS = 5;
 
   @Spec private @Nullable CommandSpec specification;
 
@@ -42,8 +43,6 @@ final class ServerCommand implements Callable<Integer> {
   /** Whether {@link #call} has ended. {@link Main} reports its failure. */
   private volatile boolean hasReturned;
 
-  private volatile boolean isLoggingSuspended;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     ServerSettings settings =
@@ -52,18 +51,23 @@ final class ServerCommand implements Callable<Integer> {
                 requireNonNull(specification).commandLine().getParseResult()));
     Logging.configureLogging(settings.shared.logFormat, settings.shared.logLevel);
     ProcessThreads.configureThreads();
-    Server server = new Server(settings, new NodeMemory(NodeMemory.getProcessHeapBytes()));
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> stopServer(server, settings.shared), "shutdown"));
+    NodeMemory memory = new NodeMemory(NodeMemory.getProcessHeapBytes());
+    Server server = new Server(settings, memory);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
     try {
+      WarmUp warmUp;
       try (DataDirectory directory = new DataDirectory(settings.getDataDirectory())) {
         BallastFile.updateFile(
             BallastFile.getPath(directory), directory.getDisk().getUsableBytes());
         BallastFile.createVoteReserve(
             BallastFile.getVoteReservePath(directory), directory.getDisk().getUsableBytes());
-        warmUpProcess(settings.shared, directory);
+        warmUp = WarmUp.prepareWarmUp(settings.shared, directory);
       }
-      server.start(ServerCommand::haltProcess).join();
+      server.setRemainingWarmUp(warmUp::getRemainingFraction);
+      CompletableFuture<Void> start = server.start(ServerCommand::haltProcess);
+      start.copy().completeOnTimeout(null, WARM_UP_DELAY_LIMIT_SECONDS, TimeUnit.SECONDS).join();
+      warmUp.start(memory);
+      start.join();
       server.getDecommissionFuture().join();
       logStop(Level.INFO, "the node was decommissioned");
       return 0;
@@ -89,41 +93,8 @@ final class ServerCommand implements Callable<Integer> {
         .log("Stopping");
   }
 
-  /** A node whose warm-up fails is only slower at first, so it starts anyway. */
-  private void warmUpProcess(SharedSettings settings, DataDirectory directory)
-      throws InterruptedException {
-    Logger logger = LoggerFactory.getLogger(ServerCommand.class);
-    try {
-      Duration duration =
-          settings.warmUpDuration != null
-              ? settings.warmUpDuration
-              : WarmUp.getDefaultDuration(NodeMemory.getProcessHeapBytes(), directory.countBytes());
-      // The temporary cluster would take the last space, or wait for it.
-      if (duration.isZero() || directory.getDisk().getUsableBytes() < MIN_WARM_UP_DISK_BYTES) {
-        return;
-      }
-      logger.atInfo().addKeyValue("seconds", duration.toSeconds()).log("Warming up");
-      int queryCount;
-      // The events of the temporary cluster would be mistaken for those of this node.
-      isLoggingSuspended = true;
-      Logging.suspendLogging();
-      try {
-        queryCount =
-            WarmUp.runWorkload(directory.createScratchDirectory("warm-up"), settings, duration);
-      } finally {
-        Logging.configureLogging(settings.logFormat, settings.logLevel);
-        isLoggingSuspended = false;
-      }
-      logger.atInfo().addKeyValue("queries", queryCount).log("Warmed up");
-    } catch (IOException | GeneralSecurityException | RuntimeException e) {
-      logger.warn("The warm-up failed", e);
-    }
-  }
+  private void stopServer(Server server) {
 
-  private void stopServer(Server server, SharedSettings settings) {
-    if (isLoggingSuspended) {
-      Logging.configureLogging(settings.logFormat, settings.logLevel);
-    }
     if (!hasReturned) {
       logStop(Level.INFO, "the process received SIGTERM, SIGINT or SIGHUP");
     }

@@ -1,9 +1,11 @@
 package org.nunatak.server;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.nunatak.node.Node;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.server.http.AccessPolicy;
@@ -23,15 +25,19 @@ record OperationRoutes(
     Node node,
     StatusService statusService,
     StatementCounter statementCounter,
-    PrometheusMeterRegistry registry) {
+    PrometheusMeterRegistry registry,
+    IntSupplier weightPercent) {
   private static final String METRICS_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   /** The leader's reports of a range's replicas, and the entry that is made of them. */
   private static final long REPORT_BYTES_PER_RANGE = 1 << 10;
 
   void addTo(Routes routes) {
+    Gauge.builder("nunatak.weight.percent", weightPercent::getAsInt)
+        .description("The weight that the node asks of a load balancer")
+        .register(registry);
     routes.setRequestLookup(statusService::hasRequest);
-    routes.add("GET", "/health", Role.NONE, this::checkHealth, "settled");
+    routes.add("GET", "/health", Role.NONE, this::checkHealth, "settled", "stop-zone");
     routes.add("GET", "/status", Role.READ, this::sendStatus, "count");
     routes.add("GET", "/metrics", Role.READ, this::sendMetrics);
     routes.add("GET", AccessPolicy.RUNNING_PATH, Role.READ, this::checkRunning, "id");
@@ -53,10 +59,15 @@ record OperationRoutes(
               .findOutageCause()
               .orElse("the node has no leader or is catching up"));
     }
-    if (exchange.getParameters().getFlag("settled")
+    String zone = exchange.getParameters().get("stop-zone");
+    if ((exchange.getParameters().getFlag("settled") || zone != null)
         && !exchange.callWithTimeout(statusService::isSettled)) {
       throw new HttpException(503, "a node is unreachable or replicas are being filled");
     }
+    if (zone != null) {
+      ZoneStopCheck.checkZone(exchange.callWithTimeout(statusService::getRecentStatus), zone);
+    }
+    exchange.setHeader("Nunatak-Weight", Integer.toString(weightPercent.getAsInt()));
     exchange.sendText("text/plain", "ready\n");
   }
 

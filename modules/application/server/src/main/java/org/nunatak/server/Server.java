@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -93,7 +94,8 @@ public final class Server implements AutoCloseable {
 
   private @Nullable HttpListener listener;
   private @Nullable SparqlService sparqlService;
-  private @Nullable Node node;
+  private volatile @Nullable Node node;
+  private DoubleSupplier remainingWarmUp = () -> 0;
   private @Nullable UserDirectory userDirectory;
   private boolean closed;
 
@@ -166,6 +168,14 @@ public final class Server implements AutoCloseable {
         settings.getDataDirectory().resolve(NodeFactory.IDENTITY_FILE_NAME),
         dispatcher::failBlockedRequests);
     environment.setCommitTimer(new CommitMetrics(registry));
+    environment.setRemainingWarmUp(remainingWarmUp);
+    if (shared.weightAgentEnabled) {
+      closer.register(
+          new WeightAgent(
+              shared.host,
+              settings.port + ServerSettings.AGENT_PORT_OFFSET,
+              this::computeWeightPercent));
+    }
     NettyTransport transport =
         new NettyTransport(
             NettyTransport.Options.of(shared.host, settings.getInternalPort())
@@ -199,6 +209,17 @@ public final class Server implements AutoCloseable {
               }
             },
             Thread::startVirtualThread);
+  }
+
+  /** Sets the source of {@link SystemEnvironment#getRemainingWarmUp}. Must precede the start. */
+  public void setRemainingWarmUp(DoubleSupplier supplier) {
+    remainingWarmUp = supplier;
+  }
+
+  private int computeWeightPercent() {
+    Node startedNode = node;
+    return WeightAgent.computeWeightPercent(
+        startedNode == null ? null : startedNode.getGateway(), remainingWarmUp.getAsDouble());
   }
 
   public String getUrl() {
@@ -299,7 +320,12 @@ public final class Server implements AutoCloseable {
             services.getLoadService());
     routes.setRequestDigestLookup(statusService::hasRequestDigest);
     closer.register(new NodeMetrics(registry, startedNode, statusService, dispatcher)::close);
-    new OperationRoutes(startedNode, statusService, services.getStatementCounter(), registry)
+    new OperationRoutes(
+            startedNode,
+            statusService,
+            services.getStatementCounter(),
+            registry,
+            this::computeWeightPercent)
         .addTo(routes);
     new RoleRoutes(startedNode.getGateway().getAccess(), userDirectory, runningRequests)
         .addTo(routes);

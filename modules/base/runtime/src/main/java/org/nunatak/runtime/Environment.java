@@ -74,6 +74,11 @@ public interface Environment {
     return Duration.ZERO;
   }
 
+  /** Returns a value that falls from 1 to 0 while the code of this process is being compiled. */
+  default double getRemainingWarmUp() {
+    return 0;
+  }
+
   OverloadController getOverloadController();
 
   BackgroundScheduler getBackgroundScheduler();

@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.lifecycle.NodeLifecycle;
@@ -64,6 +65,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final ReadProbe readProbe = new ReadProbe(System::nanoTime);
   private volatile CommitTimer commitTimer = CommitTimer.NONE;
   private volatile @Nullable Disk copyDisk;
+  private volatile DoubleSupplier remainingWarmUp = () -> 0;
 
   /** Creates an environment whose halt ends the process. */
   public SystemEnvironment(Path dataDirectory) {
@@ -146,6 +148,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public Duration getWakeUpDelay() {
     return wakeUpDelayMeter.getDelay();
+  }
+
+  @Override
+  public double getRemainingWarmUp() {
+    return remainingWarmUp.getAsDouble();
+  }
+
+  /** Must be called before the node starts. */
+  public void setRemainingWarmUp(DoubleSupplier supplier) {
+    remainingWarmUp = supplier;
   }
 
   @Override

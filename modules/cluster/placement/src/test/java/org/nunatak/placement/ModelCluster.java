@@ -296,6 +296,7 @@ final class ModelCluster implements ClusterObservation {
               0,
               reportsByNode.getOrDefault(node.getNodeId(), List.of()),
               Map.of(),
+              0,
               0));
     }
   }

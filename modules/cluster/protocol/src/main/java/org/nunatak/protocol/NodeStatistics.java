@@ -12,6 +12,7 @@ import org.nunatak.storage.key.Key;
  * @param stolenCpuFraction always 0; cluster version 5 encodes it
  * @param retainedBytesBySnapshot see {@code StoreView#getRetainedBytesBySnapshot}
  * @param delayNanos see {@link PeerHealth#getOwnDelay}; 0 before cluster version 6
+ * @param remainingWarmUp see {@code Environment#getRemainingWarmUp}
  */
 public record NodeStatistics(
     long nodeId,
@@ -19,7 +20,8 @@ public record NodeStatistics(
     double stolenCpuFraction,
     List<RangeStatistics> ranges,
     @Since(value = 4, ignorable = true) Map<Long, Long> retainedBytesBySnapshot,
-    @Since(value = 6, ignorable = true) long delayNanos) {
+    @Since(value = 6, ignorable = true) long delayNanos,
+    @Since(value = 6, ignorable = true) double remainingWarmUp) {
   /**
    * One replica. Read work counts a seek as 1 and a scanned row as a fraction of that.
    *

@@ -35,16 +35,10 @@ public final class PeerHealth {
   /** Hedging at once is worth its calls only if late reads exceed the mean by this much. */
   private static final long MIN_READ_TAIL_NANOS = Duration.ofMillis(5).toNanos();
 
-  private static final Duration SLOW_START_DURATION = Duration.ofSeconds(30);
-  private static final long SLOW_START_CYCLE_MILLIS = 100;
-
-  /** Outweighs the preference for a zone, but no failure of another replica. */
-  private static final int SLOW_START_PENALTY = 4;
-
   private record Suspicions(Set<Long> nodeIds, long expiryNanos) {}
 
   private final LongSupplier nanoClock;
-  private final long creationNanos;
+
   private final Map<Long, PeerState> statesByNode = new ConcurrentHashMap<>();
   private final HedgeDelay hedgeDelay = new HedgeDelay();
   private final HedgeBudget hedgeBudget;
@@ -58,8 +52,7 @@ public final class PeerHealth {
 
   public PeerHealth(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    creationNanos = nanoClock.getAsLong();
-    hedgeBudget = new HedgeBudget(creationNanos);
+    hedgeBudget = new HedgeBudget(nanoClock.getAsLong());
   }
 
   public PeerState getPeer(long nodeId) {
@@ -79,7 +72,7 @@ public final class PeerHealth {
     return isSuspected(nodeId) || getPeer(nodeId).getSilenceNanos() > SILENCE_LIMIT_NANOS;
   }
 
-  /** Returns whether the leader names the node, which may be this one, as slow. */
+  /** Returns whether the leader names the node, which may be this one, as slow or warming up. */
   public boolean isSlow(long nodeId) {
     return speedsBySlowNode.containsKey(nodeId);
   }
@@ -110,27 +103,10 @@ public final class PeerHealth {
         (double) peer.getReadLatencyNanos(nowNanos) / Math.max(1, meanReadLatencyNanos);
     return peer.getPendingRequestCount()
         + SPEED_PENALTY * (1 - getSpeed(nodeId))
-        + (isSparedAfterStart(nodeId, peer.getUptime()) ? SLOW_START_PENALTY : 0)
         + SLOWNESS_PENALTY * Math.max(0, latencyRatio - SLOW_READ_RATIO)
         + (laggingNodeIds.contains(nodeId) || peer.hasRecentLateReply(nowNanos) ? LAG_PENALTY : 0)
         + (peer.hasRecentFailure(nowNanos) || !peer.isConnected() ? FAILURE_PENALTY : 0)
         + (isUnresponsive(nodeId) ? UNRESPONSIVENESS_PENALTY : 0);
-  }
-
-  /**
-   * Returns true for a share of the time that falls from 1 to 0 after a node's start, while its
-   * code and files are cold. In a large cluster, each node sends it too few reads to notice that.
-   */
-  private boolean isSparedAfterStart(long nodeId, Duration uptime) {
-    if (uptime.compareTo(SLOW_START_DURATION) >= 0) {
-      return false;
-    }
-    long cycleMillis =
-        Math.floorMod(
-            Duration.ofNanos(nanoClock.getAsLong() - creationNanos).toMillis() + nodeId,
-            SLOW_START_CYCLE_MILLIS);
-    return cycleMillis * SLOW_START_DURATION.toMillis()
-        > uptime.toMillis() * SLOW_START_CYCLE_MILLIS;
   }
 
   /** Records the latency of a short remote read. */

@@ -47,20 +47,6 @@ class PeerHealthTest {
   }
 
   @Test
-  void aRestartedPeerIsSparedForAFallingShareOfTheTime() {
-    peer.recordUptime(0);
-    for (int expectedPercent : new int[] {100, 66, 33, 0}) {
-      int sparedMillis = 0;
-      for (int step = 0; step < 100; step++) {
-        advanceMillis(1);
-        sparedMillis += health.getReadCost(1) > health.getReadCost(2) ? 1 : 0;
-      }
-      assertThat(sparedMillis).isBetween(expectedPercent - 2, expectedPercent);
-      advanceMillis(9_900);
-    }
-  }
-
-  @Test
   void aSuspicionLapses() {
     health.setSuspectedNodes(List.of(1L), Duration.ofSeconds(3));
     assertThat(health.isUnresponsive(1)).isTrue();

@@ -92,7 +92,8 @@ final class StatisticsReporter {
                 /* stolenCpuFraction= */ 0,
                 lastRanges,
                 lastRetainedBytesBySnapshot,
-                context.leaderTracker().getPeerHealth().getOwnDelay().toNanos()));
+                context.leaderTracker().getPeerHealth().getOwnDelay().toNanos(),
+                context.environment().getRemainingWarmUp()));
   }
 
   private void measureRanges(List<ReadSampler.Sample> samples, double elapsedSeconds) {

@@ -178,6 +178,7 @@ final class Leadership {
         .voterClocks()
         .requestSamples(context.log().getLatestVoters(), context.appender().getClock());
     context.nodes().refresh();
+    slowNodes.updateWarmUps(context.nodes().getRemainingWarmUps());
     slowNodes.updateDelays(
         context.nodes().getDelayNanos(),
         context.nodes().countReachableNodes(),

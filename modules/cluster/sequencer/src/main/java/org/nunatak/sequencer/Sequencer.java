@@ -84,6 +84,7 @@ public final class Sequencer implements AutoCloseable {
   private final ClusterSettings settings;
   private final Supplier<Placement> placementFactory;
   private final PeerHealth peerHealth;
+  private boolean isStopping;
   private final InitialReplication initialReplication;
   private final JoinGuard joinGuard;
   private final AppliedLog appliedLog;
@@ -231,7 +232,13 @@ public final class Sequencer implements AutoCloseable {
 
   /** Hands over the leadership, if this node has it. Thread-safe. */
   public CompletableFuture<Void> transferLeadership() {
-    return CompletableFuture.supplyAsync(() -> log.transferLeadership(ElectionCause.SHUTDOWN), loop)
+    return CompletableFuture.supplyAsync(
+            () -> {
+              isStopping = true;
+              updatePreferredLeaders();
+              return log.transferLeadership(ElectionCause.SHUTDOWN);
+            },
+            loop)
         .thenCompose(future -> future);
   }
 
@@ -452,7 +459,8 @@ public final class Sequencer implements AutoCloseable {
 
   private void updatePreferredLeaders() {
     log.setPreferredLeaders(
-        Handover.selectPreferredLeaders(committedLog.getHead().state(), peerHealth));
+        Handover.selectPreferredLeaders(
+            committedLog.getHead().state(), peerHealth, isStopping ? self.zone() : null));
   }
 
   private final class LogListener implements ReplicatedLog.Listener {

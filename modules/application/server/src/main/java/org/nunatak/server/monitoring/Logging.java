@@ -7,8 +7,11 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -23,6 +26,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     JSON
   }
 
+  private static final ThreadLocal<@Nullable Boolean> IS_MUTED = new InheritableThreadLocal<>();
+
   /** Sets the format, and the level of Nunatak's own loggers. Libraries stay at warnings. */
   public static void configureLogging(Format format, Level level) {
     LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
@@ -30,11 +35,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
     context.getLogger("org.nunatak").setLevel(convertAnSLF4JLevel(level));
   }
 
-  /** Discards all log events until {@link #configureLogging} is called. */
-  public static void suspendLogging() {
-    ((LoggerContext) LoggerFactory.getILoggerFactory())
-        .getLogger(Logger.ROOT_LOGGER_NAME)
-        .detachAndStopAllAppenders();
+  /** Discards the log events of the calling thread, and of all threads that descend from it. */
+  public static void muteCurrentThread() {
+    IS_MUTED.set(true);
   }
 
   @Override
@@ -53,6 +56,13 @@ public final class Logging extends ContextAwareBase implements Configurator {
     appender.setContext(context);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
+    appender.addFilter(
+        new Filter<>() {
+          @Override
+          public FilterReply decide(ILoggingEvent event) {
+            return IS_MUTED.get() == null ? FilterReply.NEUTRAL : FilterReply.DENY;
+          }
+        });
     appender.start();
     var root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();

@@ -72,6 +72,9 @@ public final class StatusService {
   private final Supplier<Boolean> settledSupplier =
       Suppliers.memoizeWithExpiration(() -> confirmSettled(), SETTLED_CACHE_DURATION);
 
+  private final Supplier<CompletableFuture<ClusterStatus>> recentStatusSupplier =
+      Suppliers.memoizeWithExpiration(() -> requestStatus(), SETTLED_CACHE_DURATION);
+
   /** Searching these needs no valid credentials, so all probes share calls at a bounded rate. */
   private final Supplier<Collection<long[]>> requestDigestsSupplier =
       Suppliers.memoizeWithExpiration(() -> fetchRequestDigests(), DIGEST_CACHE_DURATION);
@@ -120,6 +123,15 @@ public final class StatusService {
 
   public boolean isSettled() {
     return settledSupplier.get();
+  }
+
+  /** Returns the leader's status, for a client without credentials. Blocks. */
+  public ClusterStatus getRecentStatus() {
+    return recentStatusSupplier.get().join();
+  }
+
+  private CompletableFuture<ClusterStatus> requestStatus() {
+    return node.getClusterStatus();
   }
 
   /** Without {@code counter}, the number of statements is an estimate. */

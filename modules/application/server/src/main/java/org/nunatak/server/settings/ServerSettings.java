@@ -20,6 +20,9 @@ public final class ServerSettings {
   /** The distance from a node's HTTP port to its internal port. */
   public static final int INTERNAL_PORT_OFFSET = NodeSettings.INTERNAL_PORT_OFFSET;
 
+  /** The same for the port of {@code weight-agent}. */
+  public static final int AGENT_PORT_OFFSET = 2000;
+
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
@@ -63,11 +66,13 @@ public final class ServerSettings {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
     checkArgument(settings.dataDirectory != null, "--data-dir is required");
+    int maxPort =
+        65535 - (settings.shared.weightAgentEnabled ? AGENT_PORT_OFFSET : INTERNAL_PORT_OFFSET);
     checkArgument(
-        settings.port > 0 && settings.getInternalPort() <= 65535,
+        settings.port > 0 && settings.port <= maxPort,
         "port is %s, expected 1 to %s",
         settings.port,
-        65535 - INTERNAL_PORT_OFFSET);
+        maxPort);
     settings.shared.validateValues();
     return settings;
   }

@@ -281,11 +281,20 @@ public final class SharedSettings {
   public Duration shutdownTimeout = Duration.ZERO;
 
   @Option(
+      names = "--weight-agent",
+      arity = "1",
+      paramLabel = "BOOLEAN",
+      defaultValue = "false",
+      description =
+          "Whether the node tells a load balancer its weight, without authentication, on its HTTP port plus 2000.")
+  public boolean weightAgentEnabled;
+
+  @Option(
       names = "--warm-up",
       paramLabel = "DURATION",
       converter = Units.DurationOrZeroConverter.class,
       description =
-          "How long a process runs a synthetic workload before its node starts, so that its code is compiled. Default: 20s with at least 1 GiB of data and 2 GiB of heap, and else 0.")
+          "How long a new process runs a synthetic workload beside its node, so that its code is compiled. Default: 20s with 2 GiB of heap, if the node has 1 GiB of data or its host is not a loopback address, and else 0.")
   public @Nullable Duration warmUpDuration;
 
   @Option(

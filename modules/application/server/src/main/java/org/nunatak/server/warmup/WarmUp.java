@@ -1,175 +1,104 @@
 package org.nunatak.server.warmup;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.net.InetAddress;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.random.RandomGenerator;
-import org.nunatak.runtime.ThreadClass;
-import org.nunatak.server.EmbeddedCluster;
-import org.nunatak.server.http.Role;
-import org.nunatak.server.security.ClusterCredentials;
-import org.nunatak.server.security.TrustedCertificates;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.runtime.memory.NodeMemory;
+import org.nunatak.server.files.DataDirectory;
+import org.nunatak.server.monitoring.Logging;
 import org.nunatak.server.settings.SharedSettings;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Runs a load, queries and commits on a temporary cluster inside this JVM. That cluster shares only
- * compiled code with the node that starts afterwards. See journal/warm-up.md.
+ * The period in which a new process compiles its code. Its node replicates from the start, and
+ * takes a share of the requests that grows with the progress. A large node also runs a {@link
+ * SyntheticWorkload} meanwhile. See journal/warm-up.md. Thread-safe.
  */
 public final class WarmUp {
-  /** One node more than there are replicas, so that some reads are remote. */
-  private static final int NODE_COUNT = 4;
-
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration DEFAULT_DURATION = Duration.ofSeconds(20);
   private static final long MIN_HEAP_BYTES = 2L << 30;
   private static final long MIN_STORE_BYTES = 1L << 30;
-  private static final int MAX_QUERY_CLIENT_COUNT = 8;
-  private static final int UPDATE_CLIENT_COUNT = 2;
+  private static final long MIN_DISK_BYTES = 256 << 20;
+  private static final long WORKLOAD_HEAP_BYTES = 128 << 20;
 
-  /** Commits pause in every other period, because queries take another path while they are rare. */
-  private static final Duration COMMIT_PERIOD = Duration.ofMillis(500);
+  private final SharedSettings settings;
+  private final Duration duration;
 
-  private final EmbeddedCluster cluster;
-  private final WarmUpClient client;
-  private final long endNanos;
-  private final AtomicInteger queryCount = new AtomicInteger();
-  private final AtomicInteger nextEntity = new AtomicInteger(SyntheticGraph.ENTITY_COUNT);
+  /** Null if there is no workload. */
+  private final @Nullable Path scratchDirectory;
 
-  private WarmUp(EmbeddedCluster cluster, WarmUpClient client, long endNanos) {
-    this.cluster = cluster;
-    this.client = client;
-    this.endNanos = endNanos;
+  private volatile @Nullable Long startNanos;
+
+  /** A node whose warm-up fails is only slower at first, so this throws nothing. */
+  public static WarmUp prepareWarmUp(SharedSettings settings, DataDirectory directory) {
+    try {
+      Duration duration =
+          settings.warmUpDuration != null
+              ? settings.warmUpDuration
+              : getDefaultDuration(
+                  NodeMemory.getProcessHeapBytes(),
+                  directory.countBytes(),
+                  InetAddress.getByName(settings.host).isLoopbackAddress());
+      // The temporary cluster would take the last space, or wait for it.
+      if (!duration.isZero() && directory.getDisk().getUsableBytes() >= MIN_DISK_BYTES) {
+        return new WarmUp(settings, duration, directory.createScratchDirectory("warm-up"));
+      }
+    } catch (IOException | RuntimeException failure) {
+      LOGGER.warn("The warm-up failed", failure);
+    }
+    return new WarmUp(settings, DEFAULT_DURATION, null);
   }
 
-  /** Returns the {@code warm-up} setting of a node that has none: zero unless the node is large. */
-  public static Duration getDefaultDuration(long heapBytes, long storeBytes) {
-    return heapBytes >= MIN_HEAP_BYTES && storeBytes >= MIN_STORE_BYTES
+  private WarmUp(SharedSettings settings, Duration duration, @Nullable Path scratchDirectory) {
+    this.settings = settings;
+    this.duration = duration;
+    this.scratchDirectory = scratchDirectory;
+  }
+
+  /** Returns zero for a small node, and for a trial on one machine, whose nodes share the cores. */
+  static Duration getDefaultDuration(long heapBytes, long storeBytes, boolean isOnLoopback) {
+    return heapBytes >= MIN_HEAP_BYTES && (storeBytes >= MIN_STORE_BYTES || !isOnLoopback)
         ? DEFAULT_DURATION
         : Duration.ZERO;
   }
 
-  /**
-   * Runs the workload for about {@code duration}, but each query shape at least once, and returns
-   * the number of queries.
-   *
-   * @param scratchDirectory an empty directory, which is deleted afterwards
-   * @param nodeSettings determines whether the workload uses TLS, with credentials of its own
-   */
-  public static int runWorkload(
-      Path scratchDirectory, SharedSettings nodeSettings, Duration duration)
-      throws IOException, GeneralSecurityException, InterruptedException {
-    long endNanos = System.nanoTime() + duration.toNanos();
-    try {
-      Map<String, String> values =
-          new HashMap<>(Map.of("balancing", "false", "shutdown-timeout", "1ms"));
-      WarmUpClient client = new WarmUpClient(null, null);
-      if (nodeSettings.credentialsDirectory != null) {
-        ClusterCredentials credentials =
-            new ClusterCredentials(scratchDirectory.resolve("credentials"));
-        credentials.createCredentials(List.of());
-        values.put("credentials", credentials.getNodeCredentials().directory().toString());
-        values.put("https", Boolean.toString(nodeSettings.httpsEnabled));
-        client =
-            new WarmUpClient(
-                TrustedCertificates.createSslContext(credentials.getCaFile()).getSocketFactory(),
-                Files.readString(credentials.getTokenFile(Role.ADMIN.toString())).strip());
-      }
-      try (EmbeddedCluster cluster = EmbeddedCluster.start(scratchDirectory, NODE_COUNT, values)) {
-        return new WarmUp(cluster, client, endNanos).runClients();
-      }
-    } finally {
-      MoreFiles.deleteRecursively(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+  /** Returns the part of the period that remains, from 1 before its start to 0. */
+  public double getRemainingFraction() {
+    Long nanos = startNanos;
+    return nanos == null
+        ? 1
+        : Math.max(0, 1 - (double) (System.nanoTime() - nanos) / (double) duration.toNanos());
+  }
+
+  /** Starts the period, and runs any workload on other threads, with a share of {@code memory}. */
+  public void start(NodeMemory memory) {
+    startNanos = System.nanoTime();
+    if (scratchDirectory != null) {
+      LOGGER.atInfo().addKeyValue("seconds", duration.toSeconds()).log("Warming up");
+      Thread.startVirtualThread(() -> runWorkload(scratchDirectory, memory));
     }
   }
 
-  private int runClients() throws IOException, InterruptedException {
-    client.sendRequest(
-        cluster.getUrl(0) + "/data?default",
-        "application/n-triples",
-        "*/*",
-        SyntheticGraph.formatGraph());
-    // A restarted node reads its terms from files, and the others from memory.
-    cluster.stopNode(1);
-    cluster.startNodes(1);
-    int queryClientCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_QUERY_CLIENT_COUNT);
-    List<Callable<Boolean>> clients = new ArrayList<>();
-    clients.addAll(Collections.nCopies(queryClientCount, this::sendQueries));
-    clients.addAll(Collections.nCopies(UPDATE_CLIENT_COUNT, this::sendUpdates));
-    try (ExecutorService executor =
-        Executors.newThreadPerTaskExecutor(ThreadClass.REQUEST.createDaemonFactory("warm-up-"))) {
-      for (Future<Boolean> outcome : executor.invokeAll(clients)) {
-        outcome.get();
-      }
-    } catch (ExecutionException e) {
-      throw new IOException("a warm-up request failed", e);
+  private void runWorkload(Path directory, NodeMemory memory) {
+    FutureTask<Integer> workload =
+        new FutureTask<>(() -> {
+          // The events of the temporary cluster would be mistaken for those of this node.
+          Logging.muteCurrentThread();
+          return SyntheticWorkload.runWorkload(directory, settings, duration);
+        });
+    try (MemoryAccount account = memory.getSystemAccount().openChild("warm-up")) {
+      account.forceReserveBytes(WORKLOAD_HEAP_BYTES);
+      Thread.ofPlatform().name("warm-up").daemon().start(workload);
+      LOGGER.atInfo().addKeyValue("queries", workload.get()).log("Warmed up");
+    } catch (ExecutionException | InterruptedException failure) {
+      LOGGER.warn("The warm-up failed", failure);
     }
-    return queryCount.get();
-  }
-
-  private boolean sendQueries() throws IOException {
-    RandomGenerator random = new SplittableRandom();
-    while (isRunning()) {
-      String query =
-          SyntheticRequests.generateQuery(
-              queryCount.getAndIncrement() % SyntheticRequests.SHAPE_COUNT, random);
-      String url = cluster.getUrl(random.nextInt(NODE_COUNT)) + "/sparql";
-      String accept =
-          query.contains("CONSTRUCT") || random.nextInt(8) == 0
-              ? "text/tab-separated-values, text/turtle;q=0.9"
-              : "application/sparql-results+json";
-      if (random.nextBoolean()) {
-        client.sendRequest(url, "application/sparql-query", accept, query);
-      } else {
-        client.sendRequest(
-            url,
-            "application/x-www-form-urlencoded",
-            accept,
-            "query=" + URLEncoder.encode(query, StandardCharsets.UTF_8));
-      }
-    }
-    return true;
-  }
-
-  private boolean sendUpdates() throws IOException, InterruptedException {
-    while (isRunning()) {
-      if (getRemainingNanos() / COMMIT_PERIOD.toNanos() % 2 == 1) {
-        Thread.sleep(COMMIT_PERIOD);
-      }
-      int entity = nextEntity.getAndIncrement();
-      for (String update : SyntheticRequests.generateUpdates(entity)) {
-        client.sendRequest(
-            cluster.getUrl(entity % NODE_COUNT) + "/sparql",
-            "application/sparql-update",
-            "*/*",
-            update);
-      }
-    }
-    return true;
-  }
-
-  private boolean isRunning() {
-    return getRemainingNanos() > 0 || queryCount.get() < SyntheticRequests.SHAPE_COUNT;
-  }
-
-  private long getRemainingNanos() {
-    return endNanos - System.nanoTime();
   }
 }

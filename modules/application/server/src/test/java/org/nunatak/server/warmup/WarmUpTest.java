@@ -21,17 +21,22 @@ class WarmUpTest {
     settings.credentialsDirectory = hasCredentials ? directory.resolve("never-read") : null;
     Path scratchDirectory = Files.createDirectory(directory.resolve("scratch"));
 
-    int queryCount = WarmUp.runWorkload(scratchDirectory, settings, Duration.ZERO);
+    int queryCount = SyntheticWorkload.runWorkload(scratchDirectory, settings, Duration.ZERO);
 
     assertThat(queryCount).isGreaterThanOrEqualTo(SyntheticRequests.SHAPE_COUNT);
     assertThat(directory).isEmptyDirectory();
   }
 
   @ParameterizedTest
-  @CsvSource({"2048, 1024, 20", "2047, 1024, 0", "2048, 1023, 0"})
+  @CsvSource({
+    "2048, 1024, true, 20",
+    "2047, 1024, false, 0",
+    "2048, 1023, true, 0",
+    "2048, 0, false, 20"
+  })
   void isOnByDefaultOnlyForLargeNodes(
-      long heapMebibytes, long storeMebibytes, long expectedSeconds) {
-    assertThat(WarmUp.getDefaultDuration(heapMebibytes << 20, storeMebibytes << 20))
+      long heapMebibytes, long storeMebibytes, boolean isOnLoopback, long expectedSeconds) {
+    assertThat(WarmUp.getDefaultDuration(heapMebibytes << 20, storeMebibytes << 20, isOnLoopback))
         .hasSeconds(expectedSeconds);
   }
 }

@@ -31,6 +31,9 @@ public final class SlowNodeDetector {
 
   private static final double MIN_SPEED = 0.1;
 
+  /** Nodes that start together differ by less than this part of the warm-up. */
+  private static final double WARM_UP_MARGIN = 0.25;
+
   /** A leader has more work than a follower, and a handover stalls all requests. */
   private static final int LEADER_DELAY_RATIO = 2;
 
@@ -40,6 +43,7 @@ public final class SlowNodeDetector {
   private Map<Long, Long> reportedNanosByNode = Map.of();
   private Map<Long, Double> peakNanosByNode = Map.of();
   private Map<Long, Double> speedsBySlowNode;
+  private Map<Long, Double> speedsByColdNode = Map.of();
   private long updateNanos;
   private long fastLeaderNanos;
 
@@ -70,13 +74,27 @@ public final class SlowNodeDetector {
     }
   }
 
+  /**
+   * Selects the nodes that are further from the end of their warm-up than most. Their number needs
+   * no bound, because the others had their work while they were down.
+   */
+  public void updateWarmUps(Map<Long, Double> remainingByNode) {
+    double median = remainingByNode.isEmpty() ? 0 : findLowerMedian(remainingByNode.values());
+    speedsByColdNode =
+        ImmutableMap.copyOf(
+            Maps.transformValues(
+                Maps.filterValues(
+                    remainingByNode, remaining -> remaining - median > WARM_UP_MARGIN),
+                remaining -> Math.max(MIN_SPEED, 1 - remaining + median)));
+  }
+
   private Map<Long, Double> selectSlowNodes(int maxCount) {
     double medianNanos = findLowerMedian(peakNanosByNode.values());
     double limitNanos = EXCESS_RATIO * medianNanos + EXCESS_MARGIN_NANOS;
-    // The doubled excess also keeps a slow node from changing places with a similar one.
-    Map<Long, Double> excessNanosByNode =
-        Maps.transformEntries(
-            peakNanosByNode, (nodeId, nanos) -> (nanos - medianNanos) * (isSlow(nodeId) ? 2 : 1));
+    // The doubled excess also keeps a slow node from alternating with a similar one.
+    Map<Long, Double> excessNanosByNode = new HashMap<>(peakNanosByNode);
+    excessNanosByNode.replaceAll(
+        (nodeId, nanos) -> (nanos - medianNanos) * (speedsBySlowNode.containsKey(nodeId) ? 2 : 1));
     return excessNanosByNode.entrySet().stream()
         .filter(entry -> entry.getValue() > limitNanos)
         .sorted(Map.Entry.<Long, Double>comparingByValue().reversed())
@@ -92,13 +110,15 @@ public final class SlowNodeDetector {
                             / (peakNanosByNode.getOrDefault(nodeId, 0.0) + WORK_NANOS))));
   }
 
-  /** Returns the speed of each slow node, relative to the median node. */
+  /** Returns the speed of each slow or cold node, relative to the median node. */
   Map<Long, Double> getSlowNodes() {
-    return speedsBySlowNode;
+    Map<Long, Double> speeds = new HashMap<>(speedsBySlowNode);
+    speedsByColdNode.forEach((nodeId, speed) -> speeds.merge(nodeId, speed, Math::min));
+    return ImmutableMap.copyOf(speeds);
   }
 
   public boolean isSlow(long nodeId) {
-    return speedsBySlowNode.containsKey(nodeId);
+    return speedsBySlowNode.containsKey(nodeId) || speedsByColdNode.containsKey(nodeId);
   }
 
   /**

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.log.ElectionCause;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
 import org.nunatak.runtime.DiskSpaceMonitor;
 import org.slf4j.Logger;
@@ -43,16 +44,30 @@ public final class Handover {
   }
 
   /**
-   * Returns the best successors: dedicated voters that are not slow, or else others that are not.
+   * Returns the best successors, or none if all voters are equally good.
+   *
+   * @param stoppingZone the zone of this node if it is stopping, since all of that zone may be
    */
-  public static Set<Long> selectPreferredLeaders(ClusterState state, PeerHealth health) {
-    if (state.getLogVoters().stream().noneMatch(health::isSlow)) {
+  public static Set<Long> selectPreferredLeaders(
+      ClusterState state, PeerHealth health, @Nullable String stoppingZone) {
+    if (stoppingZone == null && state.getLogVoters().stream().noneMatch(health::isSlow)) {
       return state.getDedicatedVoters();
     }
-    Set<Long> fastIds =
-        Sets.difference(Set.copyOf(state.getLogVoters()), health.getSlowNodes().keySet());
-    Set<Long> dedicatedIds = Sets.intersection(fastIds, state.getDedicatedVoters());
-    return Set.copyOf(dedicatedIds.isEmpty() ? fastIds : dedicatedIds);
+    Set<Long> nodeIds = Set.copyOf(state.getLogVoters());
+    nodeIds =
+        retainIfAny(
+            nodeIds,
+            nodeId -> {
+              NodeInfo node = state.findNode(nodeId);
+              return node != null && !node.zone().equals(stoppingZone);
+            });
+    nodeIds = retainIfAny(nodeIds, nodeId -> !health.isSlow(nodeId));
+    return retainIfAny(nodeIds, state.getDedicatedVoters()::contains);
+  }
+
+  private static Set<Long> retainIfAny(Set<Long> nodeIds, Predicate<Long> isRetained) {
+    Set<Long> retainedIds = Set.copyOf(Sets.filter(nodeIds, isRetained::test));
+    return retainedIds.isEmpty() ? nodeIds : retainedIds;
   }
 
   /**

@@ -33,6 +33,7 @@ public final class NodeTracker implements ClusterObservation {
 
   private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
   private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(3);
 
   /**
    * The nodes of a cluster do not all start at once, so this much of their silence is no failure.
@@ -236,6 +237,25 @@ public final class NodeTracker implements ClusterObservation {
     return statisticsByNode.values().stream()
         .filter(statistics -> statistics.delayNanos() > 0 && isReachable(statistics.nodeId()))
         .collect(Collectors.toMap(NodeStatistics::nodeId, NodeStatistics::delayNanos));
+  }
+
+  /**
+   * Returns the {@link NodeStatistics#remainingWarmUp} of the reachable nodes. Old statistics may
+   * be those of an earlier process, so they count as 1.
+   */
+  public Map<Long, Double> getRemainingWarmUps() {
+    return statisticsByNode.values().stream()
+        .filter(statistics -> isReachable(statistics.nodeId()))
+        .collect(
+            Collectors.toMap(
+                NodeStatistics::nodeId,
+                statistics ->
+                    getNanoTime()
+                                - statisticsNanosByNode.getOrDefault(
+                                    statistics.nodeId(), startNanos)
+                            > STATISTICS_TIMEOUT.toNanos()
+                        ? 1.0
+                        : statistics.remainingWarmUp()));
   }
 
   public int countReachableNodes() {

@@ -71,6 +71,15 @@ final class SlowNodeDetectorTest {
     assertThat(checkLeader(30, 1, 2, 20, 20)).isFalse();
   }
 
+  @Test
+  void aNodeIsAvoidedWhileItIsMuchColderThanMost() {
+    detector.updateWarmUps(Map.of(1L, 0.8, 2L, 0.9, 3L, 1.0));
+    assertThat(detector.getSlowNodes()).isEmpty();
+
+    detector.updateWarmUps(Map.of(1L, 0.0, 2L, 0.0, 3L, 0.125, 4L, 0.5, 5L, 1.0, 6L, 0.0));
+    assertThat(detector.getSlowNodes()).isEqualTo(Map.of(4L, 0.5, 5L, 0.1));
+  }
+
   private boolean checkLeader(long leaderMillis, double... followerMillis) {
     reportDelays(
         Duration.ofSeconds(1),

@@ -107,6 +107,7 @@ final class WarmUpTrackerTest implements ClusterObservation {
         0,
         List.of(new NodeStatistics.RangeStatistics(SPAN, 0, 0, null, readWork, List.of())),
         Map.of(),
+        0,
         0);
   }
 }

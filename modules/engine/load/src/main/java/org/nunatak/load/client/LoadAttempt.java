@@ -117,7 +117,8 @@ final class LoadAttempt implements AutoCloseable {
     preferredNodes.remove(endpoint);
     Collections.shuffle(preferredNodes);
     preferredNodes.addFirst(endpoint);
-    // Every query and commit waits for these nodes, so they parse only if no other node can.
+    // These nodes are slow, or every query and commit waits for them. They parse only if no other
+    // node can.
     List<LoadConnection> avoidedNodes =
         nodes.size() > SessionPool.MAX_SESSION_COUNT
             ? nodeList.logNodeIndexes().stream().map(nodes::get).toList()

@@ -100,7 +100,7 @@ public final class LoadMethods {
    * The base URLs of the nodes in joining order.
    *
    * @param localIndex the index of the node that answered, or -1
-   * @param logNodeIndexes the log voters and dedicated relays among the nodes
+   * @param logNodeIndexes the log voters, dedicated relays and slow nodes among the nodes
    * @param isReady whether that node is in contact with the cluster
    */
   public record NodeList(

@@ -305,15 +305,17 @@ public final class LoadService implements AutoCloseable {
         Lists.transform(nodes, NodeInfo::httpUrl),
         Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()),
         IntStream.range(0, nodes.size())
-            .filter(index -> isOnCommitPath(nodes.get(index).getNodeId()))
+            .filter(index -> isAvoided(nodes.get(index).getNodeId()))
             .boxed()
             .toList(),
         isNodeReady.getAsBoolean());
   }
 
-  private boolean isOnCommitPath(long nodeId) {
+  private boolean isAvoided(long nodeId) {
     ClusterState state = gateway.getClusterState();
-    return state.getLogVoters().contains(nodeId) || state.isDedicatedNode(nodeId);
+    return state.getLogVoters().contains(nodeId)
+        || state.isDedicatedNode(nodeId)
+        || gateway.getPeerMonitor().getHealth().isSlow(nodeId);
   }
 
   private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll, LoadUser user) {
