@@ -40,6 +40,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Dedicated voters](dedicated-voters.md)
 - [Dedicated relays](dedicated-relays.md)
 - [The hops of a commit](commit-hops.md)
+- [Delivering each round while the log replicates it](tentative-delivery.md)
 - [Commits on machines that stall](commit-stalls.md)
 - [The load of the leader and the relays](leader-load.md)
 - [Hot subjects on 12 nodes](hot-subjects.md)

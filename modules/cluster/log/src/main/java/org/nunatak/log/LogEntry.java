@@ -1,7 +1,7 @@
 package org.nunatak.log;
 
 /**
- * A committed log entry.
+ * A log entry, which is committed unless its source says otherwise.
  *
  * @param position the position, consecutive from 1
  * @param hash a hash of this payload and of all earlier ones

@@ -27,6 +27,7 @@ final class LogStore {
   private final LogOptions options;
   private final LogFiles files;
   private final LogWriter writer;
+  private final Runnable writeListener;
   private final LogOutline outline = new LogOutline();
   private final EntryCache cache = new EntryCache();
   private final List<Entry> stagedEntries = new ArrayList<>();
@@ -42,6 +43,7 @@ final class LogStore {
    * Recovers the log in {@code directory}, or creates one that starts with {@code initialVoters}.
    *
    * @param syncListener called on the loop whenever writes have become durable
+   * @param writeListener called on the loop whenever the write of entries starts
    * @throws CorruptDataException if the files have damage other than a torn tail
    */
   LogStore(
@@ -51,7 +53,9 @@ final class LogStore {
       long nodeId,
       LogOptions options,
       Voters initialVoters,
-      Runnable syncListener) {
+      Runnable syncListener,
+      Runnable writeListener) {
+    this.writeListener = writeListener;
     this.loop = loop;
     this.options = options;
     ioExecutor = environment.getIoExecutor();
@@ -179,8 +183,11 @@ final class LogStore {
   }
 
   void writeStagedEntries() {
-    stagedEntries.forEach(writer::writeEntry);
-    stagedEntries.clear();
+    if (!stagedEntries.isEmpty()) {
+      stagedEntries.forEach(writer::writeEntry);
+      stagedEntries.clear();
+      writeListener.run();
+    }
   }
 
   boolean hasStagedEntries() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class RaftLog implements ReplicatedLog {
   private @Nullable Transfer transfer;
   private long tickCount;
   private boolean isTickScheduled;
+  private boolean isWriteNoticeScheduled;
   private boolean isLeadershipAnnounced;
   private volatile boolean isClosed;
   private volatile boolean hasRecoveredEntries;
@@ -58,7 +60,14 @@ public final class RaftLog implements ReplicatedLog {
     random = environment.getRandom();
     store =
         new LogStore(
-            environment, loop, directory, self.nodeId(), options, initialVoters, this::handleSync);
+            environment,
+            loop,
+            directory,
+            self.nodeId(),
+            options,
+            initialVoters,
+            this::handleSync,
+            this::scheduleWriteNotice);
     recoveredCommitPosition = store.getKnownCommitPosition();
     Executor eventExecutor = event -> loop.execute(() -> runEvent(event));
     versions =
@@ -231,6 +240,18 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public List<LogEntry> readUndeliveredEntries() {
+    List<Entry> entries =
+        store.readCachedBatch(store.getDeliveredPosition() + 1, store.getWrittenPosition());
+    return entries == null ? List.of() : Lists.transform(entries, Entry::toLogEntry);
+  }
+
+  @Override
+  public boolean hasPendingRound() {
+    return store.hasStagedEntries();
+  }
+
+  @Override
   public void truncateBefore(long position) {
     checkArgument(
         position <= Math.max(store.getDeliveredPosition() + 1, getFirstPosition()),
@@ -320,6 +341,18 @@ public final class RaftLog implements ReplicatedLog {
     runEvent(member::handleSync);
     if (!isClosed) {
       listener.onSynced();
+    }
+  }
+
+  private void scheduleWriteNotice() {
+    if (!isWriteNoticeScheduled) {
+      isWriteNoticeScheduled = true;
+      loop.execute(() -> {
+        isWriteNoticeScheduled = false;
+        if (!isClosed) {
+          listener.onWritten();
+        }
+      });
     }
   }
 

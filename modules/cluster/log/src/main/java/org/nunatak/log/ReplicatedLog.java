@@ -36,6 +36,9 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
     /** {@link #getSyncedPosition} may have advanced without a delivery. */
     void onSynced();
 
+    /** {@link #readUndeliveredEntries} may have a new result without a delivery. */
+    default void onWritten() {}
+
     /** Returns whether a follower whose disk is full refuses {@code payload}. */
     default boolean hasData(byte[] payload) {
       return true;
@@ -131,6 +134,15 @@ public interface ReplicatedLog extends AutoCloseable, VerifiableFiles {
    * Thread-safe.
    */
   List<LogEntry> read(long position, int byteLimit);
+
+  /**
+   * Returns at most one batch of the entries after the delivered ones, from the rounds that have
+   * started. A later leader may replace them.
+   */
+  List<LogEntry> readUndeliveredEntries();
+
+  /** Returns whether this node leads and has appended entries that wait for their round. */
+  boolean hasPendingRound();
 
   /**
    * Releases the local entries before {@code position}, which must have been delivered. Every

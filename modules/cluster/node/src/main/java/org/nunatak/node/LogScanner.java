@@ -7,6 +7,7 @@ import org.nunatak.log.LogEntry;
 import org.nunatak.log.OfflineLog;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.replica.ReplicaSummary;
 import org.nunatak.sequencer.committed.OutcomeTable;
@@ -97,6 +98,14 @@ final class LogScanner {
           events.add(new LogSummary.StagedInterning(position, intern.id(), intern.spans()));
       case LogRecord.SkipStagedTerms skip ->
           events.add(new LogSummary.SkippedTerms(position, skip.batchId(), skip.fingerprints()));
+      case LogRecord.BeginLeadership(Lineage.Mark mark) ->
+          events.add(new LogSummary.LeadershipStart(position, mark.firstPosition()));
+      case LogRecord.SetLineage lineage ->
+          lineage
+              .predictLineage()
+              .marks()
+              .forEach(mark ->
+                  events.add(new LogSummary.LeadershipStart(position, mark.firstPosition())));
       case LogRecord.Intern intern when mayBeUncommitted ->
           events.add(new LogSummary.Interning(position, intern.predictedIds()));
       case LogRecord.Checkpoint _ when mayBeUncommitted ->

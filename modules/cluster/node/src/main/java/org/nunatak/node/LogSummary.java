@@ -70,6 +70,13 @@ public record LogSummary(
   public record RuleChange(long position, ShapeRules shapeRules, AccessRules accessRules)
       implements Event {}
 
+  /**
+   * The first record of a leadership, which has replaced the entries from {@code firstPosition} on.
+   */
+  @Since(6)
+  @Tag(0x1EAD)
+  public record LeadershipStart(long position, long firstPosition) implements Event {}
+
   OptionalLong findHash(long position) {
     long index = lastHashes.length - 1 - (lastPosition - position);
     return index >= 0 && index < lastHashes.length

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.AccessRules;
@@ -27,13 +28,15 @@ import org.nunatak.storage.read.GraphReplacement;
  * A history of which a recovery can keep a prefix: the log or the replica of one survivor.
  *
  * @param log null if this is the history of the source's replica
- * @param commitPosition the position through which the entries are known to be committed
+ * @param confirmedPosition the position through which the entries are known to be committed
+ * @param commitPosition the same, or the end of the tentative entries that count as applied
  * @param lastPosition the last position of the entries that no survivor contradicts
  * @param survivors the members of {@code metadata} that share this history
  */
 record RecoveryHistory(
     SurvivorReport source,
     @Nullable LogSummary log,
+    long confirmedPosition,
     long commitPosition,
     long lastPosition,
     ClusterMetadata metadata,
@@ -44,6 +47,7 @@ record RecoveryHistory(
     return new RecoveryHistory(
         source,
         null,
+        replica.position(),
         replica.position(),
         replica.position(),
         replica.metadata(),
@@ -71,9 +75,55 @@ record RecoveryHistory(
         source,
         log,
         commitPosition,
+        commitPosition,
         isEndReplaced ? commitPosition : log.lastPosition(),
         log.metadata(),
         selectMembers(log.metadata(), related));
+  }
+
+  /**
+   * Returns the positions after the source's replica at which tentative entries of a survivor end.
+   */
+  LongStream listTentativeEnds() {
+    long sourceEnd = findTentativeEnd(source);
+    return survivors.stream()
+        .mapToLong(this::findTentativeEnd)
+        .filter(position -> position > lastPosition && position <= sourceEnd)
+        .distinct();
+  }
+
+  /**
+   * Returns this history of a replica, in which each survivor that can reach {@code position} by
+   * its tentative entries has applied them. The leader may have acknowledged those.
+   */
+  RecoveryHistory applyTentativeEntries(long position) {
+    List<SurvivorReport> reports =
+        survivors.stream()
+            .map(report ->
+                report.replica().position() < position && findTentativeEnd(report) >= position
+                    ? report.applyTentativeEntries(position)
+                    : report)
+            .toList();
+    long highestPosition =
+        survivors.stream().mapToLong(report -> report.replica().position()).max().orElseThrow();
+    return new RecoveryHistory(
+        reports.get(survivors.indexOf(source)),
+        null,
+        Math.min(position, highestPosition),
+        position,
+        position,
+        metadata,
+        reports);
+  }
+
+  /** Omits the tentative entries that a later leadership is known to have replaced. */
+  private long findTentativeEnd(SurvivorReport report) {
+    ReplicaSummary replica = report.replica();
+    return survivors.stream()
+        .flatMap(SurvivorReport::listLeadershipPositions)
+        .filter(firstPosition -> firstPosition > replica.position())
+        .mapToLong(firstPosition -> firstPosition - 1)
+        .reduce(Math.max(replica.position(), replica.tentativePosition()), Math::min);
   }
 
   /** Returns the last position for which {@code report} and the log hold all of {@code span}. */
@@ -201,7 +251,7 @@ record RecoveryHistory(
               && selectOverlapping(change.ranges(), span).stream()
                   .allMatch(range -> range.isStoredOn(nodeId));
       case LogSummary.MetadataCheckpoint _ -> !isRewound;
-      case LogSummary.SkippedTerms _, LogSummary.RuleChange _ -> true;
+      case LogSummary.SkippedTerms _, LogSummary.RuleChange _, LogSummary.LeadershipStart _ -> true;
       case LogSummary.Interning interning ->
           !isRewound || !span.isLexicon() || interning.predictedIds().length > 0;
       case LogSummary.Publication publication ->

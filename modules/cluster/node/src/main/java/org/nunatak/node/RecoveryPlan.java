@@ -24,7 +24,7 @@ import org.nunatak.storage.read.GraphReplacement;
  * @param sourceId the survivor that becomes the only log voter
  * @param keepsLog whether the source's log is continued, rather than a new one
  * @param commitPosition the position through which every commit of the old cluster is kept
- * @param commitHash the log hash at {@code commitPosition}
+ * @param commitHash the log hash at {@link #getReplicaPosition}
  * @param lastPosition the last entry that is kept; another leader may have replaced those after
  *     {@code commitPosition}
  * @param metadata the old nodes, and the ranges with the members that can complete them as voters
@@ -112,9 +112,14 @@ public record RecoveryPlan(
     return records;
   }
 
+  /** Returns the position from which the replicas follow the new cluster's log. */
+  long getReplicaPosition() {
+    return keepsLog ? commitPosition : lastPosition;
+  }
+
   ReplicaRewind createRewind(long nodeId) {
     return new ReplicaRewind(
-        commitPosition,
+        getReplicaPosition(),
         commitHash,
         metadata.ranges().stream()
             .filter(range -> range.isStoredOn(nodeId))
@@ -122,7 +127,8 @@ public record RecoveryPlan(
             .toList(),
         termCountLimitsByShard,
         replayedLoadIds,
-        metadata.getTimeline().forkAt(commitPosition, clusterId));
+        metadata.getTimeline().forkAt(commitPosition, clusterId),
+        !keepsLog);
   }
 
   /** Returns the plan that is stored in a data directory, or null. */

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ClusterJob;
@@ -85,19 +86,28 @@ final class RecoveryPlanner {
             | (isCopy ? NodeIdentity.COPY_CLUSTER_BIT : 0);
 
     List<RecoveryPlanner> planners =
-        listHistories(reports).stream().map(RecoveryPlanner::new).toList();
+        listHistories(reports).stream().flatMap(RecoveryPlanner::createPlanners).toList();
     checkArgument(!planners.isEmpty(), "no survivor has any data of the cluster");
     return planners.stream()
         .filter(RecoveryPlanner::isFeasible)
         .max(
             Comparator.<RecoveryPlanner>comparingLong(planner -> planner.lastPosition)
-                .thenComparingLong(RecoveryPlanner::getCommitPosition)
+                .thenComparingLong(RecoveryPlanner::getConfirmedPosition)
                 .thenComparing(planner -> planner.history.log() != null)
                 .thenComparingLong(
                     planner -> -planner.members.stream().filter(planner::isAhead).count())
                 .thenComparingInt(planner -> planner.members.size()))
         .orElseThrow(() -> new IllegalArgumentException(planners.getFirst().describeRefusal()))
         .buildPlan(clusterId, reports);
+  }
+
+  /** The history of a replica may continue with tentative entries, if all ranges have them. */
+  private static Stream<RecoveryPlanner> createPlanners(RecoveryHistory history) {
+    return Stream.concat(
+        Stream.of(new RecoveryPlanner(history)),
+        (history.log() == null ? history.listTentativeEnds() : LongStream.empty())
+            .mapToObj(position -> new RecoveryPlanner(history.applyTentativeEntries(position)))
+            .filter(planner -> planner.lastPosition == planner.history.lastPosition()));
   }
 
   /** Lists the histories that have a cluster state, the longest first. */
@@ -112,6 +122,10 @@ final class RecoveryPlanner {
     histories.removeIf(history -> !history.survivors().contains(history.source()));
     histories.sort(Comparator.comparingLong(RecoveryHistory::lastPosition).reversed());
     return histories;
+  }
+
+  private long getConfirmedPosition() {
+    return Math.min(lastPosition, history.confirmedPosition());
   }
 
   private long getCommitPosition() {
@@ -223,7 +237,7 @@ final class RecoveryPlanner {
         clusterId,
         sourceId,
         history.log() != null,
-        getCommitPosition(),
+        getConfirmedPosition(),
         findCommitHash().orElseThrow(),
         lastPosition,
         new ClusterMetadata(

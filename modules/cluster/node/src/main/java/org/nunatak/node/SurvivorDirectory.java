@@ -134,7 +134,7 @@ public final class SurvivorDirectory {
       OfflineLog.createLog(
           store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME),
           identity.nodeId(),
-          isSource ? plan.commitPosition() : 0,
+          isSource ? plan.getReplicaPosition() : 0,
           isSource ? plan.commitHash() : 0);
     }
     if (isSource) {

@@ -44,6 +44,24 @@ public record SurvivorReport(
         .map(ClusterMetadata::getAccessRules);
   }
 
+  /** Returns the first position of each leadership that the replica or the log knows. */
+  Stream<Long> listLeadershipPositions() {
+    return Stream.concat(
+        replica.leadershipPositions().stream(),
+        Stream.ofNullable(log)
+            .flatMap(summary -> summary.events().stream())
+            .flatMap(event ->
+                event instanceof LogSummary.LeadershipStart start
+                    ? Stream.of(start.firstPosition())
+                    : Stream.empty()));
+  }
+
+  /** See {@link ReplicaSummary#applyTentativeEntries}. */
+  SurvivorReport applyTentativeEntries(long lastPosition) {
+    return new SurvivorReport(
+        clusterId, nodeId, isDiverged, replica.applyTentativeEntries(lastPosition), log);
+  }
+
   /** Returns a hash of the contents. */
   long computeFingerprint() {
     return Hashing.sha256().hashBytes(CODEC.encode(this)).asLong();

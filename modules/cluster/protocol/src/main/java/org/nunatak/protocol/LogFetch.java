@@ -131,4 +131,19 @@ public record LogFetch(
    * @param isContinuation false if the entries replace those that the relay has
    */
   public record Tail(List<HashedEntry> entries, boolean isContinuation) implements Response {}
+
+  /**
+   * Continues the stream of a replica with commits and terms that may still be uncommitted. The
+   * replica fsyncs them, and applies them once they are committed.
+   *
+   * @param batch ends at the position of the request if only {@code committedPosition} has advanced
+   * @param committedPosition the entries of the stream are committed through this position
+   */
+  @Since(6)
+  public record TentativeBatch(Batch batch, long committedPosition) implements Response {}
+
+  /** Like {@link TentativeBatch}, for a relay. */
+  @Since(6)
+  public record TentativeTail(List<HashedEntry> entries, long committedPosition)
+      implements Response {}
 }

@@ -42,9 +42,13 @@ public final class LogSubscription {
     /** Returns whether the subscriber takes entries now. */
     boolean isReady();
 
-    /** Returns whether the subscriber's last entry is at {@code position} and has {@code hash}. */
+    /**
+     * Returns whether the last entry that the subscriber has received, which may be tentative, is
+     * at {@code position} and has {@code hash}.
+     */
     boolean isAt(long position, long hash);
 
+    /** Returns the request for the log after the subscriber's last committed entry. */
     LogFetch createRequest(Source source);
 
     /** Handles a response to the current position, unless it shows a failed or lagging source. */

@@ -18,6 +18,8 @@ import org.nunatak.runtime.Since;
  * @param oldestPinnedSnapshot the oldest snapshot in use, or {@code Long.MAX_VALUE}
  * @param heartbeatTerm with {@code heartbeatNumber}, the latest heartbeat that the process has
  *     received, which orders the reports of different runs
+ * @param tentativePosition like {@code durablePosition}, including the entries of {@code
+ *     tentativeLeadershipId} that the node has fsynced before it knew them to be committed
  */
 public record ProgressReport(
     long nodeId,
@@ -33,7 +35,9 @@ public record ProgressReport(
     DiskSpeed diskSpeed,
     long oldestPinnedSnapshot,
     @Since(value = 5, ignorable = true) long heartbeatTerm,
-    @Since(value = 5, ignorable = true) long heartbeatNumber) {
+    @Since(value = 5, ignorable = true) long heartbeatNumber,
+    @Since(value = 6, ignorable = true) long tentativeLeadershipId,
+    @Since(value = 6, ignorable = true) long tentativePosition) {
 
   /** Returns whether this report replaces {@code previous}, which is of the same node. */
   public boolean supersedes(ProgressReport previous) {
@@ -56,7 +60,12 @@ public record ProgressReport(
 
   /** Returns the position up to which the node has fsynced all of its data in {@code span}. */
   public long findDurablePosition(Span span) {
-    long position = durablePosition;
+    return findCompletePosition(span, durablePosition);
+  }
+
+  /** Returns the last position through {@code lastPosition} that no gap in {@code span} affects. */
+  public long findCompletePosition(Span span, long lastPosition) {
+    long position = lastPosition;
     for (Gap gap : gaps) {
       if (gap.affects(span, position)) {
         position = gap.afterTimestamp();

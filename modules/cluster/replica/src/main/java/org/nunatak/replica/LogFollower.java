@@ -1,5 +1,8 @@
 package org.nunatak.replica;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -22,11 +25,17 @@ final class LogFollower implements LogSubscription.Subscriber {
   /** The write-ahead log and the two parts of the estimate of the next checkpoint. */
   private static final int DISK_COPY_COUNT = 3;
 
+  /** A batch and the filter version of its request. */
+  private record Received(LogFetch.Batch batch, long filterVersion) {}
+
   /** Thread-safe. */
   final RecentChanges recentChanges = new RecentChanges();
 
   private final ReplicaContext context;
   private final Runnable relayChangeListener;
+
+  /** The tentative batches of the current stream, which continue the applied entries. */
+  private final Deque<Received> uncommittedBatches = new ArrayDeque<>();
 
   private SpanSet filter = SpanSet.EMPTY;
   private long filterVersion;
@@ -54,6 +63,12 @@ final class LogFollower implements LogSubscription.Subscriber {
     return relay;
   }
 
+  /** Returns whether this node follows the log through its own relay. Thread-safe. */
+  boolean isRelay() {
+    Peer current = relay;
+    return current != null && current.nodeId() == context.self().nodeId();
+  }
+
   /** Also requests the changes of {@code spans}, and passes the log to {@code newListener}. */
   void setListener(@Nullable LogListener newListener, SpanSet spans) {
     listener = newListener;
@@ -78,12 +93,17 @@ final class LogFollower implements LogSubscription.Subscriber {
 
   @Override
   public boolean isAt(long position, long hash) {
+    if (!uncommittedBatches.isEmpty()) {
+      LogFetch.Batch last = uncommittedBatches.getLast().batch();
+      return last.position() == position && last.hash() == hash;
+    }
     AppliedState state = context.getState();
     return state.position() == position && state.hash() == hash;
   }
 
   @Override
   public LogFetch createRequest(Source source) {
+    uncommittedBatches.clear();
     AppliedState state = context.getState();
     if (filter != state.coverage().stored() || !isFilterCurrent) {
       filter = state.coverage().stored();
@@ -128,31 +148,10 @@ final class LogFollower implements LogSubscription.Subscriber {
 
   @Override
   public void handleResponse(LogFetch.Response response, long responseFilterVersion) {
-    if (response instanceof LogFetch.Batch batch && !tryAdmitEntries(batch.entries())) {
-      return;
-    }
     switch (response) {
-      case LogFetch.Advance advance -> {
-        long afterPosition = context.getState().position();
-        recentChanges.addChanges(
-            afterPosition,
-            advance.position(),
-            advance instanceof LogFetch.Batch batch ? batch.getChanges() : ChangeSummary.UNKNOWN);
-        if (listener != null) {
-          SpanSet deliveredSpans =
-              responseFilterVersion == LogFetch.UNFILTERED
-                  ? SpanSet.ALL
-                  : listenerSpansByVersion.getOrDefault(responseFilterVersion, SpanSet.EMPTY);
-          if (advance instanceof LogFetch.Batch batch) {
-            listener.handleLog(afterPosition, advance.position(), batch.entries(), deliveredSpans);
-          } else {
-            listener.handleLog(afterPosition, advance.position(), List.of(), SpanSet.EMPTY);
-          }
-        }
-        context
-            .writer()
-            .apply(advance instanceof LogFetch.Batch batch ? batch.withoutChanges() : advance);
-      }
+      case LogFetch.TentativeBatch tentative ->
+          handleTentativeBatch(tentative, responseFilterVersion);
+      case LogFetch.Advance advance -> handleAdvance(advance, responseFilterVersion);
       case LogFetch.FilterRequired _ -> filterHolder = null;
       case LogFetch.Diverged _ ->
           throw HistoryGuard.createDivergence(context.getState().getPoint());
@@ -160,12 +159,75 @@ final class LogFollower implements LogSubscription.Subscriber {
     }
   }
 
-  private boolean tryAdmitEntries(List<LogFetch.Entry> entries) {
+  private void handleTentativeBatch(LogFetch.TentativeBatch tentative, long responseFilterVersion) {
+    LogFetch.Batch batch = tentative.batch();
+    boolean isStored =
+        !isAt(batch.position(), batch.hash())
+            && tryAdmitEntries(batch.entries(), DISK_COPY_COUNT + 1);
+    List<LogFetch.Advance> committed = removeCommittedBatches(tentative.committedPosition());
+    if (isStored) {
+      uncommittedBatches.add(new Received(batch, responseFilterVersion));
+    }
+    context.writer().apply(committed, isStored ? batch : null, isRelay());
+  }
+
+  private void handleAdvance(LogFetch.Advance advance, long responseFilterVersion) {
+    if (!uncommittedBatches.isEmpty()) {
+      // The server sends committed entries only after a commit notice, which has been lost.
+      context.writer().apply(removeCommittedBatches(Long.MAX_VALUE), null, isRelay());
+    }
+    if (!(advance instanceof LogFetch.Batch batch)
+        || tryAdmitEntries(batch.entries(), DISK_COPY_COUNT)) {
+      notifyListeners(context.getState().position(), advance, responseFilterVersion);
+      context
+          .writer()
+          .apply(
+              List.of(advance instanceof LogFetch.Batch batch ? batch.withoutChanges() : advance),
+              null,
+              isRelay());
+    }
+  }
+
+  /** Passes the batches through {@code committedPosition} to the listeners, and returns them. */
+  private List<LogFetch.Advance> removeCommittedBatches(long committedPosition) {
+    List<LogFetch.Advance> batches = new ArrayList<>();
+    long position = context.getState().position();
+    while (!uncommittedBatches.isEmpty()
+        && uncommittedBatches.getFirst().batch().position() <= committedPosition) {
+      Received received = uncommittedBatches.removeFirst();
+      notifyListeners(position, received.batch(), received.filterVersion());
+      batches.add(received.batch().withoutChanges());
+      position = received.batch().position();
+    }
+    return batches;
+  }
+
+  private void notifyListeners(
+      long afterPosition, LogFetch.Advance advance, long responseFilterVersion) {
+    recentChanges.addChanges(
+        afterPosition,
+        advance.position(),
+        advance instanceof LogFetch.Batch batch ? batch.getChanges() : ChangeSummary.UNKNOWN);
+    if (listener == null) {
+      return;
+    }
+    if (advance instanceof LogFetch.Batch batch) {
+      SpanSet deliveredSpans =
+          responseFilterVersion == LogFetch.UNFILTERED
+              ? SpanSet.ALL
+              : listenerSpansByVersion.getOrDefault(responseFilterVersion, SpanSet.EMPTY);
+      listener.handleLog(afterPosition, advance.position(), batch.entries(), deliveredSpans);
+    } else {
+      listener.handleLog(afterPosition, advance.position(), List.of(), SpanSet.EMPTY);
+    }
+  }
+
+  private boolean tryAdmitEntries(List<LogFetch.Entry> entries, int copyCount) {
     return context
         .environment()
         .getDiskSpaceMonitor()
         .tryAdmitRecords(
-            DISK_COPY_COUNT * entries.stream().mapToLong(entry -> entry.payload().length).sum(),
+            copyCount * entries.stream().mapToLong(entry -> entry.payload().length).sum(),
             () -> entries.stream().map(LogFetch.Entry::payload).anyMatch(LogRecord::hasData));
   }
 }

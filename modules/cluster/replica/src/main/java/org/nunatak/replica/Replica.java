@@ -329,6 +329,8 @@ public final class Replica {
     if (!isForced
         && lastReport != null
         && lastReport.durablePosition() == durablePosition
+        && lastReport.tentativePosition() == progress.tentativePosition()
+        && (lastReport.resumePosition() == progress.resumePosition() || !follower.isRelay())
         && lastReport.gaps().equals(progress.gaps())) {
       return null;
     }
@@ -353,7 +355,9 @@ public final class Replica {
             context.environment().getDiskSpeed(),
             oldestPinnedSnapshot,
             heartbeatNumber == 0 ? 0 : heartbeat.term(),
-            heartbeatNumber);
+            heartbeatNumber,
+            progress.tentativeLeadershipId(),
+            progress.tentativePosition());
     return lastReport;
   }
 }

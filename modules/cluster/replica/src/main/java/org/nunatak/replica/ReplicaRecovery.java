@@ -147,13 +147,14 @@ final class ReplicaRecovery {
 
     applier.setLossListener(spans -> hasLostData |= !spans.isEmpty());
     suspectNames = List.of(ReplicaDirectory.WAL);
+    TentativeEntries tentativeEntries = new TentativeEntries();
     WriteAheadLog wal =
         new WriteAheadLog(
             disk.openDirectory(ReplicaDirectory.WAL),
             nodeId,
             environment.createSyncExecutor("wal-sync"),
             checkpoint.replica().walFileNumber(),
-            record -> replayRecord(applier, record));
+            record -> replayRecord(applier, tentativeEntries, record));
 
     if (termCounts != null && planTruncation(applier, termCounts)) {
       closeFiles();
@@ -178,7 +179,14 @@ final class ReplicaRecovery {
     lexiconDirectory.setReplacementCheck(isReplaceable);
     ReplicaStorage storage =
         new ReplicaStorage(
-            directory, nodeId, store, lexicon, checkpoint.lexiconGeneration(), applier, wal);
+            directory,
+            nodeId,
+            store,
+            lexicon,
+            checkpoint.lexiconGeneration(),
+            applier,
+            wal,
+            tentativeEntries);
     if (hasLostData) {
       Coverage coverage = applier.getState().coverage();
       storage.unconfirmedSpans = coverage.stored().subtract(coverage.served());
@@ -385,12 +393,15 @@ final class ReplicaRecovery {
     }
   }
 
-  private void replayRecord(RecordApplier applier, WalRecord record) {
+  private void replayRecord(
+      RecordApplier applier, TentativeEntries tentativeEntries, WalRecord record) {
     switch (record) {
       case WalRecord.Owner owner -> checkOwner("a file of the write-ahead log", owner.nodeId());
       case WalRecord.Staging(ReplicaMethods.StagedTerms terms) ->
           applier.getStagedBatches().addBatch(terms, SearchStarts.NONE);
       case WalRecord.Discard discard -> applier.getStagedBatches().removeBatch(discard.batchId());
+      case WalRecord.Tentative tentative ->
+          tentativeEntries.replayRecord(tentative, applier.getState());
       case WalRecord.Delivery(long afterPosition, LogFetch.Advance advance) -> {
         long position = applier.getState().position();
         long latestStart =
@@ -403,6 +414,7 @@ final class ReplicaRecovery {
                   .formatted(afterPosition, position));
         }
         applier.apply(advance);
+        tentativeEntries.removeObsoleteRecords(applier.getState());
       }
     }
   }

@@ -17,6 +17,8 @@ import org.nunatak.runtime.Disk;
  * @param keptLoadIds the loads whose staged segments remain
  * @param timeline forks at {@code position}. It stands until the log sets one, so that a second
  *     recovery keeps no old timestamp of an unconfirmed entry that the node has applied by then
+ * @param keepsTentativeEntries whether a node that keeps any range reaches {@code position} by its
+ *     tentative entries, rather than by the log
  */
 public record ReplicaRewind(
     long position,
@@ -24,7 +26,8 @@ public record ReplicaRewind(
     List<Span> keptSpans,
     Map<Integer, Long> termCountLimitsByShard,
     Set<Long> keptLoadIds,
-    Timeline timeline) {
+    Timeline timeline,
+    boolean keepsTentativeEntries) {
 
   /**
    * Changes the files in {@code directory}. After a failure, the node must not start until a

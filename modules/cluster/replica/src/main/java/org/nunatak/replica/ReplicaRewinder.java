@@ -3,12 +3,14 @@ package org.nunatak.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Lineage;
+import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.storage.StatementStore;
@@ -47,6 +49,9 @@ final class ReplicaRewinder {
         store.getOldestTimestamp());
     lexicon = storage.lexicon;
     keptSpans = SpanSet.of(rewind.keptSpans());
+    if (rewind.keepsTentativeEntries() && !rewind.keptSpans().isEmpty()) {
+      applyTentativeEntries();
+    }
     Arrays.setAll(termCounts, this::countKeptTerms);
     checkpoint = createCheckpoint();
   }
@@ -69,6 +74,29 @@ final class ReplicaRewinder {
     }
     LexiconTruncation.truncateShards(environment, lexicon, termCounts);
     writeCheckpoint();
+  }
+
+  /** Delivers them through the write-ahead log, so that a repetition finds them applied. */
+  private void applyTentativeEntries() {
+    long position = storage.applier.getState().position();
+    if (position >= rewind.position()) {
+      return;
+    }
+    checkState(
+        storage.tentativeEntries.getEndPosition() >= rewind.position(),
+        "cannot advance to position %s: the tentative entries end at %s",
+        rewind.position(),
+        storage.tentativeEntries.getEndPosition());
+    LogFetch.Batch batch =
+        new LogFetch.Batch(
+            storage.tentativeEntries.listEntries(position, rewind.position()),
+            rewind.position(),
+            rewind.hash(),
+            false);
+    CompletableFuture<Void> synced = storage.wal.append(new WalRecord.Delivery(position, batch));
+    storage.wal.flush();
+    environment.checkSuccess(synced);
+    storage.applier.apply(batch);
   }
 
   private long countKeptTerms(int shard) {

@@ -1,14 +1,20 @@
 package org.nunatak.replica;
 
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.protocol.AppliedHistory;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.LogFetch;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.Environment;
 import org.nunatak.storage.StatementStore;
+import org.nunatak.term.TermIds;
 
 /** The files of a storage node, recovered to the end of its write-ahead log. */
 public final class ReplicaStorage implements AutoCloseable {
@@ -19,6 +25,7 @@ public final class ReplicaStorage implements AutoCloseable {
   final long lexiconGeneration;
   final RecordApplier applier;
   final WriteAheadLog wal;
+  final TentativeEntries tentativeEntries;
 
   /**
    * The keys that damage has turned into gaps, and of which no intact copy is known yet. While
@@ -37,7 +44,8 @@ public final class ReplicaStorage implements AutoCloseable {
       Lexicon lexicon,
       long lexiconGeneration,
       RecordApplier applier,
-      WriteAheadLog wal) {
+      WriteAheadLog wal,
+      TentativeEntries tentativeEntries) {
     this.directory = directory;
     this.nodeId = nodeId;
     this.store = store;
@@ -45,6 +53,7 @@ public final class ReplicaStorage implements AutoCloseable {
     this.lexiconGeneration = lexiconGeneration;
     this.applier = applier;
     this.wal = wal;
+    this.tentativeEntries = tentativeEntries;
     applier.setLossListener(spans -> unconfirmedSpans = unconfirmedSpans.add(spans));
   }
 
@@ -76,6 +85,43 @@ public final class ReplicaStorage implements AutoCloseable {
   /** Returns the cluster state at the applied position or later. Thread-safe. */
   public ClusterState getClusterState() {
     return applier.getState().cluster();
+  }
+
+  /**
+   * Applies the tentative entries through {@code position} in memory, to inspect the files of a
+   * stopped node. It ends early at terms that contradict a shard which was copied from a peer,
+   * since another leadership has replaced those. The applied hash is unknown afterwards.
+   *
+   * @param termListener gets the position and the record of each applied batch of terms
+   */
+  public void previewTentativeEntries(
+      long position, BiConsumer<Long, LogRecord.Intern> termListener) {
+    long endPosition = Math.min(position, tentativeEntries.getEndPosition());
+    for (LogFetch.Entry entry :
+        tentativeEntries.listEntries(applier.getState().position(), endPosition)) {
+      LogRecord.Intern intern =
+          LogRecord.decode(entry.payload()) instanceof LogRecord.Intern terms ? terms : null;
+      if (intern != null && contradictsLexicon(intern)) {
+        return;
+      }
+      applier.apply(new LogFetch.Batch(List.of(entry), entry.position(), 0, false));
+      if (intern != null) {
+        termListener.accept(entry.position(), intern);
+      }
+    }
+    if (endPosition > applier.getState().position()) {
+      applier.apply(new LogFetch.Batch(List.of(), endPosition, 0, false));
+    }
+  }
+
+  private boolean contradictsLexicon(LogRecord.Intern intern) {
+    long[] foundIds = lexicon.findIds(intern.terms(), SearchStarts.NONE);
+    return IntStream.range(0, intern.predictedIds().length)
+        .anyMatch(index -> {
+          long id = intern.predictedIds()[index];
+          return foundIds[index] != id
+              && lexicon.getTermCount(TermIds.getShard(id)) > TermIds.getCounter(id);
+        });
   }
 
   /** Renames another subdirectory, which the replica deletes once it has caught up. */

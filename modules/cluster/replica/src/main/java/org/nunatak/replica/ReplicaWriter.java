@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
@@ -51,7 +52,12 @@ final class ReplicaWriter {
 
   /** The fields of a {@link ProgressReport} that the writer determines. */
   record Progress(
-      AppliedState applied, long durablePosition, long resumePosition, List<Gap> gaps) {}
+      AppliedState applied,
+      long durablePosition,
+      long resumePosition,
+      List<Gap> gaps,
+      long tentativeLeadershipId,
+      long tentativePosition) {}
 
   private final Environment environment;
   private final EventLoop loop;
@@ -72,13 +78,18 @@ final class ReplicaWriter {
   private CompletableFuture<Void> lastDeliverySync = CompletableFuture.completedFuture(null);
   private long loggedPosition;
   private long resumePosition;
+  private long tentativeLeadershipId;
+  private long tentativePosition;
+  private int unsyncedTentativeCount;
   private long lastWriteNanos;
   private long lastFlushNanos;
   private long lastCheckpointNanos;
   private boolean isCheckpointRunning;
   private volatile long walByteLimit = WAL_CHECKPOINT_BYTES;
 
-  /** The staged terms with which the write-ahead log starts, and which no checkpoint frees. */
+  /**
+   * The staged terms and tentative entries that start the write-ahead log, and survive checkpoints.
+   */
   private long repeatedWalBytes;
 
   ReplicaWriter(
@@ -97,7 +108,7 @@ final class ReplicaWriter {
     lastWriteNanos = loop.getNanoTime();
     lastCheckpointNanos = lastWriteNanos;
     lastFlushNanos = lastWriteNanos;
-    progress = new Progress(state, resumePosition, resumePosition, state.coverage().gaps());
+    progress = new Progress(state, resumePosition, resumePosition, state.coverage().gaps(), 0, 0);
     appliedWaiters.advanceTo(state.position());
   }
 
@@ -132,25 +143,79 @@ final class ReplicaWriter {
   }
 
   void apply(LogFetch.Advance advance) {
+    apply(List.of(advance), null, false);
+  }
+
+  /**
+   * Applies {@code advances} and stores {@code tentative}, with one fsync.
+   *
+   * @param tentative follows the applied or stored entries, and has only commits and terms, like
+   *     all {@code advances} then
+   * @param writesMarker whether to fsync the applied position even if no entry has led to it
+   */
+  void apply(
+      List<? extends LogFetch.Advance> advances,
+      LogFetch.@Nullable Batch tentative,
+      boolean writesMarker) {
     long startNanos = loop.getNanoTime();
-    if (advance instanceof LogFetch.Reset reset) {
-      checkReplaceable(reset);
-    } else if (advance instanceof LogFetch.LineageReset reset) {
-      checkReplaceable(reset.reset());
-    }
-    if (!(advance instanceof LogFetch.Batch batch && batch.entries().isEmpty())) {
-      unsyncedAfterPositions.add(applier.getState().position());
-      CompletableFuture<Void> synced = writeDelivery(advance, unsyncedAfterPositions::removeFirst);
-      long syncedPosition = logSyncedPosition.getAsLong();
-      if (syncedPosition == 0 || advance.position() - syncedPosition > VOTER_LAG_LIMIT) {
-        synced.thenRun(() -> recordPhase(CommitTimer.Phase.WAL_SYNC, startNanos));
-        storage.wal.flush();
+    long position = applier.getState().position();
+    boolean needsSync = false;
+    for (LogFetch.Advance advance : advances) {
+      if (advance instanceof LogFetch.Reset reset) {
+        checkReplaceable(reset);
+      } else if (advance instanceof LogFetch.LineageReset reset) {
+        checkReplaceable(reset.reset());
       }
+      if (!(advance instanceof LogFetch.Batch batch && batch.entries().isEmpty())) {
+        unsyncedAfterPositions.add(position);
+        writeDelivery(advance, unsyncedAfterPositions::removeFirst);
+        long syncedPosition = logSyncedPosition.getAsLong();
+        needsSync |= syncedPosition == 0 || advance.position() - syncedPosition > VOTER_LAG_LIMIT;
+      } else if (writesMarker) {
+        writeDelivery(advance, () -> {});
+        needsSync = true;
+      }
+      position = advance.position();
     }
-    applier.apply(advance);
-    appliedWaiters.advanceTo(advance.position());
-    publishProgress();
-    recordPhase(CommitTimer.Phase.APPLY, startNanos);
+    if (tentative != null) {
+      writeTentative(tentative);
+    }
+    if ((needsSync || tentative != null) && !lastDeliverySync.isDone()) {
+      lastDeliverySync.thenRun(() -> recordPhase(CommitTimer.Phase.WAL_SYNC, startNanos));
+      storage.wal.flush();
+    }
+    if (!advances.isEmpty()) {
+      advances.forEach(applier::apply);
+      storage.tentativeEntries.removeObsoleteRecords(applier.getState());
+      appliedWaiters.advanceTo(position);
+      publishProgress();
+      recordPhase(CommitTimer.Phase.APPLY, startNanos);
+    }
+  }
+
+  private void writeTentative(LogFetch.Batch batch) {
+    long leadershipId = applier.getState().lineage().getLastLeadershipId();
+    WalRecord record = storage.tentativeEntries.addBatch(batch, leadershipId, loggedPosition);
+    if (record != null) {
+      lastDeliverySync = storage.wal.append(record);
+    }
+    unsyncedTentativeCount++;
+    Futures.onCompletion(
+        lastDeliverySync,
+        loop,
+        _ -> {
+          unsyncedTentativeCount--;
+          if (leadershipId == applier.getState().lineage().getLastLeadershipId()) {
+            tentativePosition =
+                Math.max(
+                    leadershipId == tentativeLeadershipId ? tentativePosition : 0,
+                    batch.position());
+            tentativeLeadershipId = leadershipId;
+          }
+          updateProgress();
+          progressListener.run();
+        },
+        environment::halt);
   }
 
   CompletableFuture<Void> stageTerms(ReplicaMethods.StagedTerms terms, SearchStarts starts) {
@@ -192,7 +257,17 @@ final class ReplicaWriter {
     startCheckpointIfNeeded();
   }
 
+  /**
+   * The fsync of tentative entries is imminent and causes a report, which then covers this change.
+   */
   void publishProgress() {
+    updateProgress();
+    if (unsyncedTentativeCount == 0) {
+      progressListener.run();
+    }
+  }
+
+  private void updateProgress() {
     AppliedState state = applier.getState();
     long durablePosition =
         unsyncedAfterPositions.isEmpty() ? state.position() : unsyncedAfterPositions.getFirst();
@@ -201,8 +276,9 @@ final class ReplicaWriter {
       gaps = Stream.concat(gaps.stream(), unsavedGaps.stream()).toList();
     }
 
-    progress = new Progress(state, durablePosition, resumePosition, gaps);
-    progressListener.run();
+    progress =
+        new Progress(
+            state, durablePosition, resumePosition, gaps, tentativeLeadershipId, tentativePosition);
   }
 
   /**
@@ -235,7 +311,7 @@ final class ReplicaWriter {
     }
   }
 
-  private CompletableFuture<Void> writeDelivery(LogFetch.Advance advance, Runnable onSynced) {
+  private void writeDelivery(LogFetch.Advance advance, Runnable onSynced) {
     CompletableFuture<Void> synced =
         storage.wal.append(new WalRecord.Delivery(loggedPosition, advance));
     lastDeliverySync = synced;
@@ -251,7 +327,6 @@ final class ReplicaWriter {
           publishProgress();
         },
         environment::halt);
-    return synced;
   }
 
   private void startCheckpointIfNeeded() {
@@ -288,6 +363,10 @@ final class ReplicaWriter {
     for (ReplicaMethods.StagedTerms terms : applier.getStagedBatches().listStagedTerms()) {
       prerequisites.add(writeStagedTerms(terms));
     }
+    for (WalRecord record : storage.tentativeEntries.listRecords()) {
+      prerequisites.add(storage.wal.append(record));
+    }
+    storage.wal.flush();
     repeatedWalBytes = storage.wal.getBytesSinceRoll();
     // The lexicon has its own manifest, and the history check covers only the recovered position.
     prerequisites.add(storage.lexicon.checkpoint(lastDeliverySync));

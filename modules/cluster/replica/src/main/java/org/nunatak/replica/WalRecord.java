@@ -26,4 +26,16 @@ sealed interface WalRecord {
   /** Frees a staged batch, so that a replay holds no more batches at once than the node did. */
   @Tag(0x538A)
   record Discard(TransactionId batchId) implements WalRecord {}
+
+  /**
+   * Entries that may never be committed. A replay keeps them in the {@link TentativeEntries}, and a
+   * {@link Delivery} repeats them once they are.
+   *
+   * @param afterPosition earlier records have all of this node's entries before those of {@code
+   *     batch}
+   */
+  @Tag(0x7E47)
+  @Since(6)
+  record Tentative(long leadershipId, long afterPosition, LogFetch.Batch batch)
+      implements WalRecord {}
 }

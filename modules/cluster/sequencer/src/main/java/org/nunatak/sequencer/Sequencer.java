@@ -58,7 +58,6 @@ import org.nunatak.sequencer.committed.TimeIndex;
 import org.nunatak.sequencer.coordination.SnapshotHistory;
 import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.sequencer.delivery.LogStreamServer;
-import org.nunatak.sequencer.delivery.ServedLog;
 import org.nunatak.sequencer.delivery.VoterLog;
 import org.nunatak.sequencer.leader.ControlPlaneCounters;
 import org.nunatak.sequencer.leader.Handover;
@@ -100,6 +99,7 @@ public final class Sequencer implements AutoCloseable {
   private final KeyExpiry keyExpiry;
   private final IncompleteLogNotices incompleteLogNotices;
   private final ReplicatedLog log;
+  private final VoterLog servedLog;
   private final LogServer logServer;
   private final SnapshotDelegate snapshotDelegate;
   private final TailServer tailServer;
@@ -167,7 +167,7 @@ public final class Sequencer implements AutoCloseable {
     log =
         RaftLog.open(
             environment, loop, directory, transport, self.peer(), isFounder, new LogListener());
-    ServedLog servedLog = new VoterLog(log, committedLog);
+    servedLog = new VoterLog(log, committedLog);
     logServer =
         new LogServer(loop, environment.getIoExecutor(), servedLog, transport.getClusterVersion());
     tailServer = new TailServer(loop, environment.getIoExecutor(), servedLog);
@@ -266,8 +266,9 @@ public final class Sequencer implements AutoCloseable {
 
   private void registerHandlers() {
     transport.register(LogFetch.METHOD, Runnable::run, logServer::handleFetch);
-    LogStreamServer.register(loop, transport, LogStream.TO_RELAY, tailServer::handleFetch);
-    LogStreamServer.register(loop, transport, LogStream.FROM_VOTER, logServer::handleFetch);
+    LogStreamServer.register(loop, transport, LogStream.TO_RELAY, tailServer::continueStream);
+    LogStreamServer.register(
+        loop, transport, LogStream.FROM_VOTER, cursor -> logServer.handleFetch(cursor.fetch()));
     transport.register(TermProbe.METHOD, Runnable::run, _ -> answerProbe());
     transport.register(
         SnapshotDelegate.UPDATE,
@@ -488,8 +489,13 @@ public final class Sequencer implements AutoCloseable {
         transport.getClusterVersion().confirmVersion(metadata.getClusterVersion());
       }
       updatePreferredLeaders();
-      tailServer.onCommitted();
-      logServer.onCommitted();
+      servedLog.updateTentativeEntries();
+      // The next round announces this commit to the relays, which saves a message to each node.
+      if (!log.hasPendingRound()
+          || committedLog.getHead().state().getMetadata().getClusterVersion() < 6) {
+        tailServer.answerRequests();
+      }
+      logServer.answerRequests();
       if (leadership != null) {
         leadership.onCommitted(committedLog.getHead().position());
       }
@@ -498,6 +504,12 @@ public final class Sequencer implements AutoCloseable {
     @Override
     public AppliedLog getAppliedLog() {
       return appliedLog;
+    }
+
+    @Override
+    public void onWritten() {
+      servedLog.updateTentativeEntries();
+      tailServer.answerRequests();
     }
 
     @Override
@@ -522,7 +534,9 @@ public final class Sequencer implements AutoCloseable {
                 InitialMetadata.create(self, settings.replicationFactor(), version), 0));
       }
       lastLowDiskSpaceNodeIds.forEach(appender.getDiskSpace()::requireReport);
-      NodeTracker nodes = new NodeTracker(loop, self.getNodeId(), appender, lastSuspects);
+      long leadershipId = random.nextLong(1, Long.MAX_VALUE);
+      NodeTracker nodes =
+          new NodeTracker(loop, self.getNodeId(), leadershipId, appender, lastSuspects);
       LeaderContext context =
           new LeaderContext(
               loop,
@@ -541,7 +555,7 @@ public final class Sequencer implements AutoCloseable {
       leadership =
           new Leadership(
               self.peer(),
-              random.nextLong(1, Long.MAX_VALUE),
+              leadershipId,
               transport,
               context,
               history,

@@ -31,7 +31,10 @@ record Checkers(
   /** Creates these checkers, and starts those that watch the cluster by themselves. */
   static Checkers start(RunContext context) {
     new SingleLog(context).startPolling();
-    context.cluster().addSubmissionListener(new DurableAcknowledgements(context));
+    context
+        .cluster()
+        .addSubmissionListener(
+            new DurableAcknowledgements(context, DurableAcknowledgements.SAMPLED_COMMIT_FRACTION));
     KeptStagedData keptStagedData = new KeptStagedData(context);
     context.cluster().addSubmissionListener(keptStagedData);
     context.history().addRecordListener(keptStagedData::checkRecord);

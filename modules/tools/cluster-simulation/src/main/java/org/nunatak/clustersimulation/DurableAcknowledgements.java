@@ -12,6 +12,7 @@ import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
@@ -27,10 +28,13 @@ import org.nunatak.term.TermIds;
 /**
  * Promise 1 and invariant 3: at the moment of an acknowledgement, a power loss of all machines
  * would leave the change on a majority of the voters of each range that it touches. For a sample of
- * acknowledgements, this recovers a replica from only the synced bytes of each disk.
+ * acknowledgements, this recovers a replica from only the synced bytes of each disk. Where that
+ * majority needs tentative copies, two nodes outside the log, in different zones, must have synced
+ * that the change is committed.
  */
 final class DurableAcknowledgements implements TappedTransport.ResponseListener {
-  private static final double SAMPLED_COMMIT_FRACTION = 0.04;
+  static final double SAMPLED_COMMIT_FRACTION = 0.04;
+  static final String TENTATIVE_EVENT = "acknowledgements checked on tentative copies";
   private static final double SAMPLED_LOAD_FRACTION = 0.5;
 
   /** For this long the leader may rely on the report of a disk that has since lost data. */
@@ -39,10 +43,18 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
   /** A key that a change touches, and the test of whether a replica has the change there. */
   private record Probe(Keyspace keyspace, Key key, Predicate<LocalRead> isStored) {}
 
-  private final RunContext context;
+  /**
+   * The probes that a node would fail after a power loss, and whether it passes the others only
+   * tentatively.
+   */
+  private record NodeResult(List<Probe> missingProbes, boolean isTentative) {}
 
-  DurableAcknowledgements(RunContext context) {
+  private final RunContext context;
+  private final double commitFraction;
+
+  DurableAcknowledgements(RunContext context, double commitFraction) {
     this.context = context;
+    this.commitFraction = commitFraction;
   }
 
   @Override
@@ -53,9 +65,7 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
     }
     Change change = context.history().findAcknowledgedChange(submission.record(), timestamp);
     double fraction =
-        submission.record() instanceof LogRecord.Publish
-            ? SAMPLED_LOAD_FRACTION
-            : SAMPLED_COMMIT_FRACTION;
+        submission.record() instanceof LogRecord.Publish ? SAMPLED_LOAD_FRACTION : commitFraction;
     if (change == null || context.getRandom().nextDouble() >= fraction) {
       return;
     }
@@ -83,21 +93,24 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
     // A leader that was paused acknowledges late, when the ranges may have moved on without it.
     ReferenceModel history = context.history();
     long lastPosition = Math.max(status.committedPosition(), history.getPosition());
-    Map<Long, List<Probe>> missingProbesByNode = new TreeMap<>();
+    Map<Long, NodeResult> resultsByNode = new TreeMap<>();
     Stream.of(new RangeMap(status.metadata().ranges()), history.getState().getRangeMap())
         .flatMap(rangeMap ->
             probes.stream().map(probe -> rangeMap.findRange(probe.keyspace(), probe.key())))
         .flatMap(range -> range.getReplicas().stream())
         .distinct()
-        .forEach(
-            nodeId -> missingProbesByNode.put(nodeId, findMissing(nodeId, probes, id, timestamp)));
+        .forEach(nodeId -> resultsByNode.put(nodeId, probeNode(nodeId, probes, id, timestamp)));
+    boolean isMarked =
+        resultsByNode.values().stream().noneMatch(NodeResult::isTentative)
+            || hasMarkers(timestamp, status);
     history.runAt(
         lastPosition,
         () -> {
           for (Probe probe : probes) {
             List<Long> holderIds =
-                missingProbesByNode.entrySet().stream()
-                    .filter(entry -> !entry.getValue().contains(probe))
+                resultsByNode.entrySet().stream()
+                    .filter(entry -> !entry.getValue().missingProbes().contains(probe))
+                    .filter(entry -> isMarked || !entry.getValue().isTentative())
                     .map(Map.Entry::getKey)
                     .toList();
             List<Range> ranges =
@@ -110,15 +123,49 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
                 .check(
                     this,
                     ranges.stream().anyMatch(range -> range.hasMajority(holderIds::contains)),
-                    "%s was acknowledged at %d when only nodes %s had synced %s in %s",
+                    "%s was acknowledged at %d when only nodes %s had synced %s in %s; commit markers: %s",
                     change,
                     timestamp,
                     holderIds,
                     probe.key(),
-                    ranges);
+                    ranges,
+                    isMarked);
           }
         });
     context.recorder().countEvent("acknowledgements checked on disk");
+    if (resultsByNode.values().stream().anyMatch(NodeResult::isTentative)) {
+      context.recorder().countEvent(TENTATIVE_EVENT);
+    }
+  }
+
+  private boolean hasMarkers(long timestamp, ClusterStatus status) {
+    List<Member> members = context.cluster().listMembers();
+    boolean hasOneZone =
+        status.metadata().nodes().stream().map(NodeInfo::zone).distinct().count() == 1;
+    return members.stream()
+            .filter(member ->
+                member.getNodeId() != 0
+                    && !status.metadata().logVoters().contains(member.getNodeId()))
+            .filter(member -> hasMarker(member, timestamp))
+            .map(member -> hasOneZone ? String.valueOf(member.getNodeId()) : member.getZone())
+            .distinct()
+            .limit(2)
+            .count()
+        == 2;
+  }
+
+  private boolean hasMarker(Member member, long timestamp) {
+    if (mayHaveLostData(member)) {
+      return true;
+    }
+    try (RecoveredReplica recovered = RecoveredReplica.recoverReplica(member, context.scenario())) {
+      return recovered.committedPosition() >= timestamp;
+    }
+  }
+
+  private boolean mayHaveLostData(Member member) {
+    return member.isCorrupt()
+        || context.getNanoTime() - member.getDiskLossNanos() < STALE_REPORT_TIME.toNanos();
   }
 
   private static List<Probe> createProbes(Key quad, long timestamp) {
@@ -142,16 +189,13 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
     return probes;
   }
 
-  /** Returns the probes that the node would fail after a power loss. */
-  private List<Probe> findMissing(
-      long nodeId, List<Probe> probes, TransactionId id, long timestamp) {
+  private NodeResult probeNode(long nodeId, List<Probe> probes, TransactionId id, long timestamp) {
     Member member = context.cluster().findMember(nodeId);
-    if (member == null
-        || member.isCorrupt()
-        || context.getNanoTime() - member.getDiskLossNanos() < STALE_REPORT_TIME.toNanos()) {
-      return List.of();
+    if (member == null || mayHaveLostData(member)) {
+      return new NodeResult(List.of(), false);
     }
-    try (RecoveredReplica recovered = RecoveredReplica.recoverReplica(member, context.scenario())) {
+    try (RecoveredReplica recovered =
+        RecoveredReplica.recoverReplica(member, context.scenario(), timestamp)) {
       LocalRead read = recovered.read();
       boolean isReplayable = recovered.isInLocalLog(read.getTimestamp() + 1, id, timestamp);
       ClusterState state = recovered.replica().getClusterState();
@@ -159,10 +203,14 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
           state.getNodes().isEmpty()
               ? SpanSet.EMPTY
               : state.getRangeMap().getStoredSpans(nodeId).subtract(read.getServedSpans());
-      return probes.stream()
-          .filter(probe -> !probe.isStored().test(read))
-          .filter(probe -> !isReplayable || gaps.contains(probe.keyspace(), probe.key()))
-          .toList();
+      List<Probe> missingProbes =
+          probes.stream()
+              .filter(probe -> !probe.isStored().test(read))
+              .filter(probe -> !isReplayable || gaps.contains(probe.keyspace(), probe.key()))
+              .toList();
+      return new NodeResult(
+          missingProbes,
+          recovered.committedPosition() < timestamp && read.getTimestamp() >= timestamp);
     }
   }
 }

@@ -19,6 +19,7 @@ import org.nunatak.simulatedruntime.Simulation;
  *
  * @param directory the copy of the node's store directory
  * @param read a read at the recovered position
+ * @param committedPosition the recovered position without tentative entries
  */
 record RecoveredReplica(
     Disk directory,
@@ -26,11 +27,17 @@ record RecoveredReplica(
     ReplicaStorage storage,
     Replica replica,
     LocalRead read,
+    long committedPosition,
     boolean hasHadInjectedDamage)
     implements AutoCloseable {
   private static final long MEMORY_BYTES = 64L << 20;
 
   static RecoveredReplica recoverReplica(Member member, Scenario scenario) {
+    return recoverReplica(member, scenario, 0);
+  }
+
+  /** The replica also has the node's tentative entries through {@code tentativePosition}. */
+  static RecoveredReplica recoverReplica(Member member, Scenario scenario, long tentativePosition) {
     long nodeId = member.getNodeId();
     SimulatedNode machine = new Simulation(0).addNode("recovery");
     machine.getDisk().restoreFrom(member.getMachine().getDisk().copyDurable());
@@ -38,6 +45,8 @@ record RecoveredReplica(
     Disk directory = environment.getDisk().openDirectory(member.getStorePath());
     ReplicaStorage storage =
         ReplicaStorage.open(environment, directory, nodeId, true, MEMORY_BYTES, MEMORY_BYTES);
+    long committedPosition = storage.getAppliedHistory().position();
+    storage.previewTentativeEntries(tentativePosition, (_, _) -> {});
     Replica replica =
         new Replica(
             environment,
@@ -54,6 +63,7 @@ record RecoveredReplica(
         storage,
         replica,
         replica.openLatestRead(),
+        committedPosition,
         member.hasHadInjectedDamage());
   }
 

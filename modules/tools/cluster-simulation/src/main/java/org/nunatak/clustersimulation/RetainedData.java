@@ -3,7 +3,7 @@ package org.nunatak.clustersimulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Submission;
@@ -22,7 +22,7 @@ final class RetainedData implements TappedTransport.ResponseListener {
   private record Acknowledged(Change change, LogRecord.Outcome record, long timestamp) {}
 
   private final RunContext context;
-  private final Map<Long, Acknowledged> changesByTimestamp = new TreeMap<>();
+  private final NavigableMap<Long, Acknowledged> changesByTimestamp = new TreeMap<>();
 
   RetainedData(RunContext context) {
     this.context = context;
@@ -55,7 +55,11 @@ final class RetainedData implements TappedTransport.ResponseListener {
     try {
       for (Member member : context.cluster().listMembers()) {
         if (member.getNodeId() != 0 && !member.isCorrupt()) {
-          disks.add(RecoveredReplica.recoverReplica(member, context.scenario()));
+          disks.add(
+              RecoveredReplica.recoverReplica(
+                  member,
+                  context.scenario(),
+                  changesByTimestamp.isEmpty() ? 0 : changesByTimestamp.lastKey()));
         }
       }
       // A disk may lack a statement because of any change up to this position.

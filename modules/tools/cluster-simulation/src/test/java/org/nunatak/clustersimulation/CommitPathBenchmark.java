@@ -29,12 +29,17 @@ import org.nunatak.simulatedruntime.Simulation;
  * one zone, so that every range keeps a fast majority, and {@code slow-voter} slows a follower.
  * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does.
  * {@code stragglers} delays 15% of all packets by up to 12 ms. {@code slow-relays} slows three
- * relays down, {@code crash-zone} stops the leader's zone, and {@code costly-packets} charges 55 us
- * per packet and 8 ns per byte. {@code stalls:N} pauses the nodes that store ranges for N% of the
- * time, dedicated ones for a third of that, and a tenth of either kind for twice as long, as their
- * hosts and their other work do.
+ * relays down, {@code crash-zone} stops the leader's zone, {@code restart-zone} starts it again,
+ * {@code run:N} commits for N seconds, and {@code costly-packets} charges 55 us per packet and 8 ns
+ * per byte. {@code stalls:N} pauses the nodes that store ranges for N% of the time, dedicated ones
+ * for a third of that, and a tenth of either kind for twice as long, as their hosts and their other
+ * work do.
  */
 final class CommitPathBenchmark {
+  /** A commit of the working day, whose terms are on 8 of 14 replica groups. */
+  private static final int QUAD_COUNT = 26;
+
+  private static final int TERM_COUNT = Integer.getInteger("terms", 12);
   private static final int SLOWDOWN_FACTOR = 3;
   private static final Duration MEAN_STALL_DURATION = Duration.ofMillis(4);
   private static final int RUN_SECONDS = Integer.getInteger("seconds", 1);
@@ -43,6 +48,7 @@ final class CommitPathBenchmark {
   private final CommitTraffic traffic;
   private final List<Member> members;
   private final List<Member> clientMembers = new ArrayList<>();
+  private List<Member> crashedMembers = List.of();
   private Member leader;
 
   private CommitPathBenchmark(int nodeCount) {
@@ -52,6 +58,7 @@ final class CommitPathBenchmark {
     clientMembers.addAll(selectMembers(member -> !isVoter(member)));
     traffic.setClientMembers(clientMembers);
     traffic.chargePackets();
+    traffic.setCommitSize(QUAD_COUNT, TERM_COUNT);
     traffic.runCommits(500, Duration.ofSeconds(3));
   }
 
@@ -77,6 +84,8 @@ final class CommitPathBenchmark {
               .getNetwork()
               .setPacketCost(Duration.ofNanos(55_000), Duration.ofNanos(8));
       case "crash-zone" -> crashLeaderZone();
+      case "restart-zone" -> restartZone();
+      case "run" -> traffic.runCommits(2000, Duration.ofSeconds(Long.parseLong(parts[1])));
       case "slow-voter" -> slowMembersDown(this::isFollower, 1);
       case "busy-storage" -> slowStorageNodesDown();
       case "stragglers" ->
@@ -107,6 +116,7 @@ final class CommitPathBenchmark {
     String zone = leader.getZone();
     List<Member> victims = selectMembers(member -> member.getZone().equals(zone));
     victims.forEach(member -> member.getMachine().crash());
+    crashedMembers = victims;
     members.removeAll(victims);
     clientMembers.removeAll(victims);
     CommitTraffic.Result commits = traffic.runCommits(1000, Duration.ofSeconds(3));
@@ -124,6 +134,20 @@ final class CommitPathBenchmark {
             .filter(relay -> gateway.getClusterState().isDedicatedNode(relay.getNodeId()))
             .count(),
         relays.size());
+  }
+
+  private void restartZone() {
+    crashedMembers.forEach(traffic.getContext().cluster()::startMember);
+    for (int step = 0; step < 10; step++) {
+      CommitTraffic.Result commits = traffic.runCommits(2000, Duration.ofMillis(500));
+      System.out.printf(
+          "restart, step %d: mean %.1f p99 %.1f ms, %d repeated lookups%n",
+          step,
+          commits.getMeanMillis(),
+          commits.getLatencyMillis(0.99),
+          commits.repeatedLookupCount());
+    }
+    members.addAll(crashedMembers);
   }
 
   private void slowStorageNodesDown() {
@@ -193,8 +217,21 @@ final class CommitPathBenchmark {
         findHighestCount(packetCounts, leader::equals),
         findHighestCount(packetCounts, this::isFollower),
         findHighestCount(packetCounts, CommitPathBenchmark::isRelay),
-        commits.messageCounts().get(LeaderMethods.REPORT_GROUP_PROGRESS.name()) / RUN_SECONDS,
+        commits.messageCounts().getOrDefault(LeaderMethods.REPORT_GROUP_PROGRESS.name(), 0L)
+            / RUN_SECONDS,
         commits.failureCount());
+    System.out.printf(
+        "  mean %.1f ms, %.1f packets with the snapshots' and %.1f calls for terms per commit;",
+        commits.getMeanMillis(),
+        packetCounts.values().stream().mapToLong(Long::longValue).sum()
+            / 2.0
+            / commits.latencyNanos().length,
+        commits.messageCounts().entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith("lexicon."))
+                .mapToLong(Map.Entry::getValue)
+                .sum()
+            / 2.0
+            / commits.latencyNanos().length);
     nanosByPhase.forEach(
         (phase, nanos) -> System.out.printf("  %s %.1f", phase, nanos.getAverage() / 1e6));
     System.out.printf(

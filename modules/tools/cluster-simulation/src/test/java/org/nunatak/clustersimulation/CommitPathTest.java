@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
-import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.Pacing;
 import org.nunatak.protocol.RelayFanOut;
 import org.nunatak.simulatedruntime.Simulation;
@@ -44,16 +43,12 @@ final class CommitPathTest {
   }
 
   @Test
-  void theRelaysOfASmallClusterDeliverTheLogOnlyWhileCommitsAreFrequent() {
+  void risingAndFallingRatesDelayNoCommit() {
     CommitTraffic traffic = new CommitTraffic(1, 20);
-    String relayPushName = LogStream.TO_RELAY.push().name();
 
     CommitTraffic.Result rising = traffic.runCommits(8000, Duration.ofMillis(400));
     CommitTraffic.Result falling = traffic.runCommits(300, Duration.ofMillis(2500));
-    CommitTraffic.Result steady = traffic.runCommits(2000, Duration.ofMillis(300));
 
-    assertThat(rising.messageCounts().get(relayPushName)).isPositive();
-    assertThat(steady.messageCounts().get(relayPushName)).isZero();
     assertThat(rising.getLatencyMillis(1)).isLessThan(50);
     assertThat(falling.getLatencyMillis(1)).isLessThan(40);
   }

@@ -3,6 +3,7 @@ package org.nunatak.clustersimulation;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ final class CommitTraffic {
       return latencyNanos[(int) (quantile * (latencyNanos.length - 1))] / 1e6;
     }
 
+    double getMeanMillis() {
+      return Arrays.stream(latencyNanos).average().orElseThrow() / 1e6;
+    }
+
     double getMessagesPerCommit() {
       return messageCounts.values().stream().mapToLong(Long::longValue).sum()
           / (double) latencyNanos.length;
@@ -61,8 +66,7 @@ final class CommitTraffic {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int KEY_COUNT = 1 << 20;
-  private static final int QUAD_COUNT = 12;
-  private static final int NEW_TERM_COUNT = 4;
+
   private static final int LOAD_BATCH_TERM_COUNT = 1000;
   private static final int COPY_LOOKUP_COUNT = 1000;
 
@@ -71,6 +75,8 @@ final class CommitTraffic {
   private final RandomGenerator random;
   private final LongArrayList latencyNanos = new LongArrayList();
   private List<Member> clientMembers = List.of();
+  private int quadCount = 12;
+  private int newTermCount = 4;
   private double separateTermFraction;
   private int committedTermCount;
   private boolean reusesTerms;
@@ -121,6 +127,11 @@ final class CommitTraffic {
 
   RunContext getContext() {
     return context;
+  }
+
+  void setCommitSize(int newQuadCount, int termCount) {
+    quadCount = newQuadCount;
+    newTermCount = termCount;
   }
 
   /** Sends all later requests to {@code members}. */
@@ -228,19 +239,19 @@ final class CommitTraffic {
             subtractCounts(network.getPacketCountsByHost(), hostCountsBefore).values()));
   }
 
-  private void startCommit() {
+  void startCommit() {
     IntStream reusedNumbers =
         reusesTerms ? IntStream.of(random.nextInt(committedTermCount)) : IntStream.empty();
     TermBatch terms =
         createTerms(
             "committed",
             IntStream.concat(
-                IntStream.range(committedTermCount, committedTermCount + NEW_TERM_COUNT),
+                IntStream.range(committedTermCount, committedTermCount + newTermCount),
                 reusedNumbers));
-    committedTermCount += NEW_TERM_COUNT;
+    committedTermCount += newTermCount;
     long subject = drawId();
-    long[] quads = new long[QUAD_COUNT * IndexOrder.COLUMN_COUNT];
-    for (int index = 0; index < QUAD_COUNT; index++) {
+    long[] quads = new long[quadCount * IndexOrder.COLUMN_COUNT];
+    for (int index = 0; index < quadCount; index++) {
       int offset = index * IndexOrder.COLUMN_COUNT;
       quads[offset] = subject;
       quads[offset + 1] = drawId();

@@ -203,7 +203,11 @@ final class FullDiskTest {
       SimulatedDisk disk = member.getMachine().getDisk();
       disk.setCapacityBytes(disk.getUsedBytes() + (1 << 20));
     }
-    refuseRecords(leader);
+    // The node's periodic sample must not replace the exhausted one before the next heartbeat.
+    for (long count = 0; count <= LeaderTracker.HEARTBEAT_INTERVAL.toMillis(); count++) {
+      refuseRecords(leader);
+      simulation.runFor(Duration.ofMillis(1));
+    }
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(leader.getSession().getNode().isDiskFull()).isTrue();

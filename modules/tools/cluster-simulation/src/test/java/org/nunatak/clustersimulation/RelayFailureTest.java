@@ -92,6 +92,8 @@ final class RelayFailureTest {
     assertThatThrownBy(() -> relaySubmission(relay, earlierSubmission))
         .hasMessageContaining("may precede the start of the relay");
     simulation.await(settled.workload().getWriters().runPlainTransaction(leader.getSession()));
+    // The next submission names the committed position of the relay's last heartbeat.
+    simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL.multipliedBy(2));
     settled.recovery().awaitSettled();
     assertThat(relaySubmission(relay, createSubmission(2, relay)))
         .isInstanceOf(Submission.Aborted.class);

@@ -76,7 +76,7 @@ class StatusReportsTest {
         node,
         true,
         new ProgressReport(
-            node.getNodeId(), 1, 1, 1, 0, 1, 1, gaps, 1, false, DiskSpeed.NORMAL, 0, 0, 0),
+            node.getNodeId(), 1, 1, 1, 0, 1, 1, gaps, 1, false, DiskSpeed.NORMAL, 0, 0, 0, 0, 0),
         null);
   }
 }

@@ -8,9 +8,9 @@ import org.nunatak.log.LogEntry;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RangeMap;
 
-/** The last committed records, decoded once for all subscribers. Thread-safe. */
+/** The last records, decoded once for all subscribers. Thread-safe. */
 public final class RecentRecords {
-  private record Slot(long position, IndexedRecord record, int byteCount) {}
+  private record Slot(long position, long hash, IndexedRecord record, int byteCount) {}
 
   /** Covers a full batch of small commits, which each subscriber would otherwise decode again. */
   private static final int SLOT_COUNT = 1 << 12;
@@ -36,7 +36,9 @@ public final class RecentRecords {
                   + intern.terms().getCount() * (Long.BYTES + 2 * Integer.BYTES);
           default -> 0;
         };
-    Slot slot = new Slot(entry.position(), record, Math.max(decodedBytes, entry.payload().length));
+    Slot slot =
+        new Slot(
+            entry.position(), entry.hash(), record, Math.max(decodedBytes, entry.payload().length));
     slots.set(getIndex(slot.position()), slot);
     slotsByAge.add(slot);
     retainedBytes += slot.byteCount();
@@ -51,7 +53,7 @@ public final class RecentRecords {
   /** Returns the record of {@code entry}, indexed by {@code rangeMap} if it is not recent. */
   public IndexedRecord getRecord(LogEntry entry, RangeMap rangeMap) {
     Slot slot = slots.get(getIndex(entry.position()));
-    return slot != null && slot.position() == entry.position()
+    return slot != null && slot.position() == entry.position() && slot.hash() == entry.hash()
         ? slot.record()
         : new IndexedRecord(LogRecord.decode(entry.payload()), rangeMap);
   }

@@ -40,15 +40,6 @@ public final class HeartbeatSender {
   /** How often the groups follow changes of the range map. */
   private static final Duration REGROUPING_INTERVAL = Duration.ofSeconds(2);
 
-  /**
-   * Up to this multiple of the relay threshold, the leader delivers the log itself unless commits
-   * are frequent, which saves each commit two hops (journal/commit-hops.md).
-   */
-  private static final int DIRECT_DELIVERY_FACTOR = 2;
-
-  /** How long the relays of such a cluster keep delivering after the commits have been frequent. */
-  private static final Duration RELAYED_DELIVERY_DURATION = Duration.ofSeconds(2);
-
   private final Peer self;
   private final Transport transport;
   private final LeaderContext context;
@@ -67,9 +58,6 @@ public final class HeartbeatSender {
   private long roundCount;
   private long heartbeatCount;
 
-  /** The time from which the leader may deliver the log itself again. */
-  private long directDeliveryNanos;
-
   public HeartbeatSender(
       Peer self,
       Transport transport,
@@ -82,7 +70,7 @@ public final class HeartbeatSender {
     this.transport = transport;
     this.context = context;
     startNanos = context.loop().getNanoTime();
-    directDeliveryNanos = startNanos;
+
     silentMemberHeartbeatNanos = startNanos;
     lastPosition = context.committedLog().getHead().position();
   }
@@ -111,14 +99,9 @@ public final class HeartbeatSender {
             > roundCount * Pacing.scaleRoundSize(context.settings().directRoundSize(), fanOut);
     lastPosition = position;
     roundCount = 0;
-    if (relaysCommits) {
-      directDeliveryNanos = nowNanos + RELAYED_DELIVERY_DURATION.toNanos();
-    }
+
     int nodeCount = context.getState().getNodes().size();
-    boolean relaysLog =
-        !groups.isEmpty()
-            && (nodeCount > DIRECT_DELIVERY_FACTOR * (long) context.settings().relayThreshold()
-                || nowNanos - directDeliveryNanos < 0);
+    boolean relaysLog = !groups.isEmpty();
     context
         .log()
         .setRoundInterval(

@@ -3,30 +3,30 @@ package org.nunatak.sequencer.delivery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.BooleanSupplier;
 import org.nunatak.runtime.EventLoop;
 
-/** Requests for the log after a position, which wait until it has an entry there. Thread-safe. */
+/** Requests that wait until the log has advanced. Thread-safe. */
 public final class HeldRequests {
   /** A held request is answered within twice this time, so that its sender can detect a failure. */
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(30);
 
   private record Request(
-      long afterPosition, long startNanos, Runnable onAdvance, Runnable onIdle) {}
+      BooleanSupplier canAdvance, long startNanos, Runnable onAdvance, Runnable onIdle) {}
 
   private final EventLoop loop;
-  private final LongSupplier lastPosition;
+
   private final List<Request> requests = new ArrayList<>();
   private boolean isTimerScheduled;
 
-  public HeldRequests(EventLoop loop, LongSupplier lastPosition) {
+  public HeldRequests(EventLoop loop) {
     this.loop = loop;
-    this.lastPosition = lastPosition;
   }
 
-  /** Runs {@code onAdvance} once the log passes {@code afterPosition}, or else {@code onIdle}. */
-  public synchronized void addRequest(long afterPosition, Runnable onAdvance, Runnable onIdle) {
-    Request request = new Request(afterPosition, loop.getNanoTime(), onAdvance, onIdle);
+  /** Runs {@code onAdvance} once {@code canAdvance} holds, or else {@code onIdle}. */
+  public synchronized void addRequest(
+      BooleanSupplier canAdvance, Runnable onAdvance, Runnable onIdle) {
+    Request request = new Request(canAdvance, loop.getNanoTime(), onAdvance, onIdle);
     if (!tryAnswer(request)) {
       requests.add(request);
       scheduleIdleAnswers();
@@ -39,7 +39,7 @@ public final class HeldRequests {
   }
 
   private boolean tryAnswer(Request request) {
-    boolean hasAdvanced = lastPosition.getAsLong() > request.afterPosition();
+    boolean hasAdvanced = request.canAdvance().getAsBoolean();
     if (hasAdvanced) {
       request.onAdvance().run();
     }

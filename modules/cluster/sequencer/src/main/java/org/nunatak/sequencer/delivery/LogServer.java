@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
@@ -55,25 +57,60 @@ public final class LogServer {
     largeEntryExecutor = MoreExecutors.newSequentialExecutor(ioExecutor);
     this.log = log;
     batchChanges = new BatchChanges(log, clusterVersion);
-    heldRequests = new HeldRequests(loop, log::getLastPosition);
+    heldRequests = new HeldRequests(loop);
   }
 
-  /** Answers the held requests after the log has grown. */
-  public void onCommitted() {
+  /** Answers the held requests after the log has advanced. */
+  public void answerRequests() {
     heldRequests.answerRequests();
   }
 
+  /** Answers with committed entries. */
   public CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
+    return holdFetch(
+        request, () -> log.getLastPosition() > request.afterPosition(), this::answerFetch);
+  }
+
+  /** Answers with committed or tentative entries. Confined to the control loop. */
+  public CompletableFuture<LogFetch.Response> continueStream(StreamCursor cursor) {
+    return holdFetch(
+        cursor.fetch(),
+        () -> cursor.canAdvance(log),
+        fetch -> {
+          if (cursor.precedesCommittedEntries(log)) {
+            answerFetch(fetch);
+          } else {
+            answerTentatively(fetch, cursor);
+          }
+        });
+  }
+
+  private CompletableFuture<LogFetch.Response> holdFetch(
+      LogFetch request, BooleanSupplier canAdvance, Consumer<Fetch> answer) {
     RecordFilter filter = request.isUnfiltered() ? COMPLETE_FILTER : findFilter(request);
     if (filter == null) {
       return CompletableFuture.completedFuture(new LogFetch.FilterRequired());
     }
     Fetch fetch = new Fetch(request, filter, new CompletableFuture<>());
     heldRequests.addRequest(
-        request.afterPosition(),
-        () -> answerFetch(fetch),
-        () -> fetch.future().complete(new LogFetch.Idle()));
+        canAdvance, () -> answer.accept(fetch), () -> fetch.future().complete(new LogFetch.Idle()));
     return fetch.future();
+  }
+
+  private void answerTentatively(Fetch fetch, StreamCursor cursor) {
+    List<LogEntry> entries = cursor.readTentativeEntries(log);
+    if (entries == null) {
+      // The subscriber asks again from its last committed entry.
+      fetch.future().complete(new LogFetch.Idle());
+      return;
+    }
+    long committedPosition = cursor.findCommittedPosition(log);
+    chooseExecutor(fetch, entries, ioExecutor)
+        .execute(() ->
+            fetch
+                .future()
+                .complete(
+                    new LogFetch.TentativeBatch(createBatch(fetch, entries), committedPosition)));
   }
 
   private synchronized @Nullable RecordFilter findFilter(LogFetch request) {
@@ -103,14 +140,18 @@ public final class LogServer {
   /** Answers {@code fetch}, on {@code slowExecutor} if that would hold up the calling thread. */
   private void filterEntries(Fetch fetch, Executor slowExecutor) {
     List<LogEntry> entries = log.readBatch(fetch.request().afterPosition() + 1);
+    chooseExecutor(fetch, entries, slowExecutor)
+        .execute(() -> fetch.future().complete(createResponse(fetch, entries)));
+  }
+
+  private Executor chooseExecutor(Fetch fetch, List<LogEntry> entries, Executor slowExecutor) {
     long byteCount = countBytes(entries);
-    Executor executor =
-        byteCount > ServedLog.BATCH_BYTE_LIMIT
-            ? largeEntryExecutor
-            : fetch.filter().isTrivial() || byteCount <= INLINE_BYTE_LIMIT
-                ? Runnable::run
-                : slowExecutor;
-    executor.execute(() -> fetch.future().complete(createBatch(fetch, entries)));
+    if (byteCount > ServedLog.BATCH_BYTE_LIMIT) {
+      return largeEntryExecutor;
+    }
+    return fetch.filter().isTrivial() || byteCount <= INLINE_BYTE_LIMIT
+        ? Runnable::run
+        : slowExecutor;
   }
 
   private static long countBytes(List<LogEntry> entries) {
@@ -121,7 +162,7 @@ public final class LogServer {
     return byteCount;
   }
 
-  private LogFetch.Response createBatch(Fetch fetch, List<LogEntry> logEntries) {
+  private LogFetch.Response createResponse(Fetch fetch, List<LogEntry> logEntries) {
     LogFetch request = fetch.request();
     List<LogEntry> previous = log.readEntries(request.afterPosition(), 0);
     if (previous.isEmpty()) {
@@ -132,6 +173,11 @@ public final class LogServer {
     } else if (previous.getFirst().hash() != request.afterHash()) {
       return new LogFetch.Diverged();
     }
+    return logEntries.isEmpty() ? new LogFetch.Idle() : createBatch(fetch, logEntries);
+  }
+
+  private LogFetch.Batch createBatch(Fetch fetch, List<LogEntry> logEntries) {
+    LogFetch request = fetch.request();
     List<LogFetch.Entry> entries = new ArrayList<>();
     int entryCount = 0;
     LogEntry last = null;
@@ -160,7 +206,7 @@ public final class LogServer {
       }
     }
     if (last == null) {
-      return new LogFetch.Idle();
+      return new LogFetch.Batch(entries, request.afterPosition(), request.afterHash(), false);
     }
     ChangeSummary changes = batchChanges.findChanges(logEntries.subList(0, entryCount));
     return new LogFetch.Batch(

@@ -2,10 +2,10 @@ package org.nunatak.sequencer.delivery;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogStream;
@@ -23,7 +23,7 @@ public final class LogStreamServer {
   private final EventLoop loop;
   private final Transport transport;
   private final LogStream.Methods methods;
-  private final Function<LogFetch, CompletableFuture<LogFetch.Response>> fetchHandler;
+  private final Function<StreamCursor, CompletableFuture<LogFetch.Response>> fetchHandler;
 
   private final Map<Long, OpenStream> streamsByNode = new HashMap<>();
 
@@ -31,7 +31,7 @@ public final class LogStreamServer {
       EventLoop loop,
       Transport transport,
       LogStream.Methods methods,
-      Function<LogFetch, CompletableFuture<LogFetch.Response>> fetchHandler) {
+      Function<StreamCursor, CompletableFuture<LogFetch.Response>> fetchHandler) {
     this.loop = loop;
     this.transport = transport;
     this.methods = methods;
@@ -42,7 +42,7 @@ public final class LogStreamServer {
       EventLoop loop,
       Transport transport,
       LogStream.Methods methods,
-      Function<LogFetch, CompletableFuture<LogFetch.Response>> fetchHandler) {
+      Function<StreamCursor, CompletableFuture<LogFetch.Response>> fetchHandler) {
     LogStreamServer server = new LogStreamServer(loop, transport, methods, fetchHandler);
     transport.register(methods.open(), loop, server::openStream);
     transport.register(methods.createBulkMethod(), loop, server::fetchLargePart);
@@ -50,20 +50,24 @@ public final class LogStreamServer {
 
   private CompletableFuture<LogStream.Part> fetchLargePart(LogStream request) {
     return fetchHandler
-        .apply(request.fetch())
+        .apply(StreamCursor.ofRequest(request.fetch()))
         .thenApply(response -> LogStream.Part.of(request.number(), request.fetch(), response));
   }
 
   private static long countBytes(LogFetch.Response response) {
+    return switch (response) {
+      case LogFetch.Batch batch -> countBytes(batch.entries(), LogFetch.Entry::payload);
+      case LogFetch.TentativeBatch tentative -> countBytes(tentative.batch());
+      case LogFetch.Tail tail -> countBytes(tail.entries(), LogFetch.HashedEntry::payload);
+      case LogFetch.TentativeTail tail -> countBytes(tail.entries(), LogFetch.HashedEntry::payload);
+      default -> 0;
+    };
+  }
+
+  private static <E> long countBytes(List<E> entries, Function<E, byte[]> getPayload) {
     long byteCount = 0;
-    if (response instanceof LogFetch.Batch batch) {
-      for (LogFetch.Entry entry : batch.entries()) {
-        byteCount += entry.payload().length;
-      }
-    } else if (response instanceof LogFetch.Tail tail) {
-      for (LogFetch.HashedEntry entry : tail.entries()) {
-        byteCount += entry.payload().length;
-      }
+    for (E entry : entries) {
+      byteCount += getPayload.apply(entry).length;
     }
     return byteCount;
   }
@@ -71,7 +75,7 @@ public final class LogStreamServer {
   private CompletableFuture<LogStream.Part> openStream(LogStream request) {
     OpenStream stream = new OpenStream(request);
     streamsByNode.put(request.subscriber().nodeId(), stream);
-    stream.fetchPart(request.fetch());
+    stream.fetchPart(StreamCursor.ofRequest(request.fetch()));
     return stream.lastPart;
   }
 
@@ -85,15 +89,16 @@ public final class LogStreamServer {
       this.request = request;
     }
 
-    void fetchPart(LogFetch fetch) {
+    void fetchPart(StreamCursor cursor) {
       Futures.onCompletion(
-          fetchHandler.apply(fetch),
+          fetchHandler.apply(cursor),
           loop,
-          response -> sendPart(fetch, response),
-          _ -> sendPart(fetch, new LogFetch.Unavailable()));
+          response -> sendPart(cursor, response),
+          _ -> sendPart(cursor, new LogFetch.Unavailable()));
     }
 
-    private void sendPart(LogFetch fetch, LogFetch.Response response) {
+    private void sendPart(StreamCursor cursor, LogFetch.Response response) {
+      LogFetch fetch = cursor.fetch();
       long nodeId = request.subscriber().nodeId();
       if (!equals(streamsByNode.get(nodeId))) {
         // Entries would make the subscriber replace the newer stream too, and so on forever.
@@ -108,7 +113,7 @@ public final class LogStreamServer {
       }
       byteCount += responseBytes;
       LogStream.Part part = LogStream.Part.of(request.number(), fetch, response);
-      LogFetch next = findNextFetch(fetch, response);
+      StreamCursor next = cursor.findNextCursor(response);
       if (next == null
           || byteCount >= ServedLog.BATCH_BYTE_LIMIT
           || loop.getNanoTime() - startNanos > STREAM_DURATION.toNanos()) {
@@ -118,18 +123,6 @@ public final class LogStreamServer {
       }
       transport.send(request.subscriber(), methods.push(), part);
       fetchPart(next);
-    }
-
-    /** Returns null if the subscriber must act on {@code response}. */
-    private @Nullable LogFetch findNextFetch(LogFetch fetch, LogFetch.Response response) {
-      if (response instanceof LogFetch.Batch batch && !batch.changesRanges()) {
-        return fetch.continueAfter(batch.position(), batch.hash());
-      }
-      if (response instanceof LogFetch.Tail tail) {
-        return fetch.continueAfter(
-            tail.entries().getLast().position(), tail.entries().getLast().hash());
-      }
-      return null;
     }
   }
 }

@@ -8,15 +8,21 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
 import org.nunatak.sequencer.committed.IndexedRecord;
 
-/** The committed entries from which a {@link LogServer} answers. Thread-safe. */
+/** The entries from which a {@link LogServer} answers. Thread-safe. */
 public interface ServedLog {
   int BATCH_BYTE_LIMIT = 1 << 20;
 
   /** A reader that is further behind may need entries from the disk. */
   long RECENT_ENTRY_COUNT = 256;
 
-  /** Returns the last position, or 0 if nothing can be served yet. */
+  /** Returns the last committed position, or 0 if nothing can be served yet. */
   long getLastPosition();
+
+  /**
+   * Returns the immutable entries that directly follow {@link #getLastPosition} and may be streamed
+   * before they are committed. Confined to the control loop, on which both change.
+   */
+  List<LogEntry> getTentativeEntries();
 
   ClusterState getState();
 

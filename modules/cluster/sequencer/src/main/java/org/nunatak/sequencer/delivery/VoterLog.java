@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.delivery;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.log.LogEntry;
@@ -15,6 +16,7 @@ import org.nunatak.sequencer.committed.IndexedRecord;
 public final class VoterLog implements ServedLog {
   private final ReplicatedLog log;
   private final CommittedLog committedLog;
+  private List<LogEntry> tentativeEntries = List.of();
 
   public VoterLog(ReplicatedLog log, CommittedLog committedLog) {
     this.log = log;
@@ -25,6 +27,34 @@ public final class VoterLog implements ServedLog {
   public long getLastPosition() {
     CommittedLog.Head head = committedLog.getDeliverableHead();
     return head.state().getNodes().isEmpty() ? 0 : head.position();
+  }
+
+  /**
+   * Follows a change of the log. The empty entry of a new leader ends the tentative entries, so
+   * they are all of the leadership of the last committed one.
+   */
+  public void updateTentativeEntries() {
+    ClusterState state = getState();
+    List<LogEntry> entries = new ArrayList<>();
+    if (state.getMetadata().getClusterVersion() >= 6) {
+      long byteCount = 0;
+      long expectedPosition = getLastPosition() + 1;
+      for (LogEntry entry : log.readUndeliveredEntries()) {
+        byteCount += entry.payload().length;
+        if (entry.position() != expectedPosition++
+            || entry.payload().length == 0
+            || byteCount > BATCH_BYTE_LIMIT) {
+          break;
+        }
+        entries.add(entry);
+      }
+    }
+    tentativeEntries = entries;
+  }
+
+  @Override
+  public List<LogEntry> getTentativeEntries() {
+    return tentativeEntries;
   }
 
   @Override

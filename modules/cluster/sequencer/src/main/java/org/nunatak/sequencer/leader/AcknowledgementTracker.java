@@ -49,7 +49,7 @@ public final class AcknowledgementTracker {
   private final CommitTimer timer;
   private final List<Pending> pending = new ArrayList<>();
 
-  /** What {@link NodeTracker#findDurablePosition} has returned during the current pass. */
+  /** What {@link NodeTracker#findAcknowledgeablePosition} has returned during the current pass. */
   private final IdentityHashMap<Range, Long> durablePositions = new IdentityHashMap<>();
 
   private final SnapshotIssuer issuer;
@@ -120,7 +120,7 @@ public final class AcknowledgementTracker {
   }
 
   private boolean isDurable(Range range, long position) {
-    return position <= durablePositions.computeIfAbsent(range, nodes::findDurablePosition);
+    return position <= durablePositions.computeIfAbsent(range, nodes::findAcknowledgeablePosition);
   }
 
   private boolean tryAcknowledge(Pending entry) {

@@ -43,7 +43,9 @@ public final class NodeTracker implements ClusterObservation {
   private final EventLoop loop;
   private final boolean isAfterStart;
   private final long leaderId;
+  private final long leadershipId;
   private final LogAppender appender;
+  private final CommitMarkers markers = new CommitMarkers();
   private final long startNanos;
   private final Map<Long, ProgressReport> progressByNode = new HashMap<>();
   private final Map<Long, Long> reportNanosByNode = new HashMap<>();
@@ -64,10 +66,12 @@ public final class NodeTracker implements ClusterObservation {
   public NodeTracker(
       EventLoop loop,
       long leaderId,
+      long leadershipId,
       LogAppender appender,
       @Nullable List<Heartbeat.Suspect> earlierSuspects) {
     this.loop = loop;
     this.leaderId = leaderId;
+    this.leadershipId = leadershipId;
     this.appender = appender;
     startNanos = loop.getNanoTime();
     isAfterStart = earlierSuspects == null;
@@ -81,6 +85,7 @@ public final class NodeTracker implements ClusterObservation {
     ProgressReport previous = progressByNode.get(report.nodeId());
     if (previous == null || report.supersedes(previous)) {
       progressByNode.put(report.nodeId(), report);
+      markers.addMarker(report.nodeId(), report.resumePosition(), getState());
       reportNanosByNode.put(report.nodeId(), loop.getNanoTime());
       if (silentNodeIds.contains(report.nodeId())) {
         refresh();
@@ -293,15 +298,34 @@ public final class NodeTracker implements ClusterObservation {
 
   /** Returns whether a majority of the voters has fsynced the range up to {@code position}. */
   public boolean isDurable(Range range, long position) {
-    return position <= findDurablePosition(range);
+    return position <= findMajorityPosition(range, 0);
   }
 
-  /** Returns the position up to which a majority of the voters has fsynced the range, or -1. */
-  long findDurablePosition(Range range) {
+  /**
+   * Returns the position through which committed entries of the range may be acknowledged, or -1.
+   * Tentative copies count as far as the {@link CommitMarkers} have come.
+   */
+  long findAcknowledgeablePosition(Range range) {
+    return findMajorityPosition(range, markers.getPosition());
+  }
+
+  /** The tentative copies of another leadership may be of entries that this one has replaced. */
+  private long findSyncedPosition(ProgressReport progress, long tentativeLimit) {
+    return progress.tentativeLeadershipId() == leadershipId
+        ? Math.max(
+            progress.durablePosition(), Math.min(progress.tentativePosition(), tentativeLimit))
+        : progress.durablePosition();
+  }
+
+  private long findMajorityPosition(Range range, long tentativeLimit) {
     long[] positions = new long[range.voters().size()];
     for (int index = 0; index < positions.length; index++) {
       ProgressReport progress = progressByNode.get(range.voters().get(index));
-      positions[index] = progress == null ? -1 : progress.findDurablePosition(range.span());
+      positions[index] =
+          progress == null
+              ? -1
+              : progress.findCompletePosition(
+                  range.span(), findSyncedPosition(progress, tentativeLimit));
     }
     Arrays.sort(positions);
     return positions[(positions.length - 1) / 2];

@@ -1,6 +1,7 @@
 package org.nunatak.sequencer.relay;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.nunatak.log.LogEntry;
@@ -16,6 +17,7 @@ import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.sequencer.delivery.LogStreamServer;
+import org.nunatak.sequencer.delivery.StreamCursor;
 
 /**
  * While this node is a relay, fetches the whole log from the leader and serves each member of its
@@ -67,7 +69,7 @@ final class LogRelay {
             new RelaySubscriber());
     lastResponseNanos = loop.getNanoTime() - STALL_TIMEOUT.toNanos();
 
-    LogStreamServer.register(loop, transport, LogStream.TO_REPLICA, this::handleFetch);
+    LogStreamServer.register(loop, transport, LogStream.TO_REPLICA, this::continueStream);
   }
 
   /** Starts to relay the log if the last heartbeat made this node a relay. */
@@ -97,10 +99,10 @@ final class LogRelay {
     subscription.tick();
   }
 
-  private CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
+  private CompletableFuture<LogFetch.Response> continueStream(StreamCursor cursor) {
     return loop.getNanoTime() - lastResponseNanos >= STALL_TIMEOUT.toNanos()
         ? CompletableFuture.completedFuture(new LogFetch.Unavailable())
-        : server.handleFetch(request);
+        : server.continueStream(cursor);
   }
 
   private final class RelaySubscriber implements LogSubscription.Subscriber {
@@ -116,13 +118,14 @@ final class LogRelay {
 
     @Override
     public boolean isAt(long position, long hash) {
-      LogEntry last = log.getLastEntry();
+      LogEntry last = log.getLastReceivedEntry();
       return last == null ? position == 0 : last.position() == position && last.hash() == hash;
     }
 
     @Override
     public LogFetch createRequest(LogSubscription.Source source) {
-      LogEntry last = log.getLastEntry();
+      log.clearUncommittedEntries();
+      LogEntry last = log.getLastCommittedEntry();
       return last == null
           ? new LogFetch(self.nodeId(), 0, 0, Lineage.UNKNOWN_LEADERSHIP, 0, null)
           : new LogFetch(
@@ -139,12 +142,18 @@ final class LogRelay {
         if (!tail.isContinuation()) {
           log.clearEntries();
         }
-        log.addEntries(
-            tail.entries().stream()
-                .map(entry -> new LogEntry(entry.position(), entry.hash(), entry.payload()))
-                .toList());
-        server.onCommitted();
+        log.addEntries(convertEntries(tail.entries()));
+      } else if (response instanceof LogFetch.TentativeTail tail) {
+
+        log.addEntries(convertEntries(tail.entries()), tail.committedPosition());
       }
+      server.answerRequests();
+    }
+
+    private static List<LogEntry> convertEntries(List<LogFetch.HashedEntry> entries) {
+      return entries.stream()
+          .map(entry -> new LogEntry(entry.position(), entry.hash(), entry.payload()))
+          .toList();
     }
   }
 }

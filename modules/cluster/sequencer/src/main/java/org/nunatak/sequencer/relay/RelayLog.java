@@ -16,7 +16,7 @@ import org.nunatak.sequencer.committed.IndexedRecord;
 import org.nunatak.sequencer.committed.RecentRecords;
 import org.nunatak.sequencer.delivery.ServedLog;
 
-/** The last committed entries that a relay has fetched, in memory. Only one thread adds to it. */
+/** The last entries that a relay has fetched, in memory. Only one thread adds to it. */
 final class RelayLog implements ServedLog {
   /** About two seconds of the log at 2,000 commits per second. */
   static final int ENTRY_LIMIT = 1 << 13;
@@ -26,6 +26,11 @@ final class RelayLog implements ServedLog {
   private final MemoryAccount memory;
   private final Supplier<ClusterState> state;
   private volatile RecentRecords records = new RecentRecords();
+
+  /** The entries after the committed ones. Confined to the control loop. */
+  private final List<LogEntry> uncommittedEntries = new ArrayList<>();
+
+  private List<LogEntry> tentativeEntries = List.of();
 
   // Guarded by this.
   private final NavigableMap<Long, LogEntry> entriesByPosition = new TreeMap<>();
@@ -37,25 +42,65 @@ final class RelayLog implements ServedLog {
     this.state = state;
   }
 
-  /** Adds {@code entries}, which must continue this log unless it is empty. */
+  /** Adds committed {@code entries}, which also commits all earlier ones. */
   void addEntries(List<LogEntry> entries) {
+    addEntries(entries, Long.MAX_VALUE);
+  }
+
+  /**
+   * Adds {@code entries}, which must follow {@link #getLastReceivedEntry} unless the log is empty,
+   * and commits the log through {@code committedPosition}.
+   */
+  void addEntries(List<LogEntry> entries, long committedPosition) {
     RangeMap rangeMap = getState().getRangeMap();
     for (LogEntry entry : entries) {
       if (entry.payload().length > 0) {
         records.addRecord(entry, new IndexedRecord(LogRecord.decode(entry.payload()), rangeMap));
       }
     }
-    storeEntries(entries);
+    uncommittedEntries.addAll(entries);
+    List<LogEntry> committed =
+        uncommittedEntries.stream()
+            .takeWhile(entry -> entry.position() <= committedPosition)
+            .toList();
+    uncommittedEntries.subList(0, committed.size()).clear();
+    if (!committed.isEmpty()) {
+      storeEntries(committed);
+    }
+    tentativeEntries = uncommittedEntries.stream().takeWhile(this::mayBeTentative).toList();
+  }
+
+  /** Any other record may change a replica's ranges or open a gap, so later entries wait for it. */
+  private boolean mayBeTentative(LogEntry entry) {
+    LogRecord record = getRecord(entry).getRecord();
+    return record instanceof LogRecord.Commit
+        || record instanceof LogRecord.Intern
+        || record instanceof LogRecord.Abort;
+  }
+
+  void clearUncommittedEntries() {
+    uncommittedEntries.clear();
+    tentativeEntries = List.of();
   }
 
   synchronized void clearEntries() {
+    clearUncommittedEntries();
     entriesByPosition.clear();
     payloadBytes = 0;
     memory.forceSetBytes(0);
     records = new RecentRecords();
   }
 
-  synchronized @Nullable LogEntry getLastEntry() {
+  @Nullable LogEntry getLastReceivedEntry() {
+    return uncommittedEntries.isEmpty() ? getLastCommittedEntry() : uncommittedEntries.getLast();
+  }
+
+  @Override
+  public List<LogEntry> getTentativeEntries() {
+    return tentativeEntries;
+  }
+
+  synchronized @Nullable LogEntry getLastCommittedEntry() {
     return entriesByPosition.isEmpty() ? null : entriesByPosition.lastEntry().getValue();
   }
 

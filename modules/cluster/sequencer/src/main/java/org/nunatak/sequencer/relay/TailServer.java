@@ -9,8 +9,9 @@ import org.nunatak.protocol.LogFetch;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.sequencer.delivery.HeldRequests;
 import org.nunatak.sequencer.delivery.ServedLog;
+import org.nunatak.sequencer.delivery.StreamCursor;
 
-/** Serves the end of a voter's log, unfiltered, to relays. Thread-safe. */
+/** Serves the end of a voter's log, unfiltered, to relays. Confined to the control loop. */
 public final class TailServer {
   private final Executor ioExecutor;
   private final ServedLog log;
@@ -19,20 +20,30 @@ public final class TailServer {
   public TailServer(EventLoop loop, Executor ioExecutor, ServedLog log) {
     this.ioExecutor = ioExecutor;
     this.log = log;
-    heldRequests = new HeldRequests(loop, log::getLastPosition);
+    heldRequests = new HeldRequests(loop);
   }
 
-  /** Answers the held requests after the log has grown. */
-  public void onCommitted() {
+  /** Answers the held requests after the log has advanced. */
+  public void answerRequests() {
     heldRequests.answerRequests();
   }
 
-  /** Answers a request that names the last entry that the relay has, or position 0. */
-  public CompletableFuture<LogFetch.Response> handleFetch(LogFetch request) {
+  /** Continues a stream that began at the relay's last committed entry, or at position 0. */
+  public CompletableFuture<LogFetch.Response> continueStream(StreamCursor cursor) {
+    LogFetch request = cursor.fetch();
     CompletableFuture<LogFetch.Response> future = new CompletableFuture<>();
     heldRequests.addRequest(
-        request.afterPosition(),
+        () -> cursor.canAdvance(log),
         () -> {
+          if (!cursor.precedesCommittedEntries(log)) {
+            List<LogEntry> entries = cursor.readTentativeEntries(log);
+            future.complete(
+                entries == null
+                    ? new LogFetch.Idle()
+                    : new LogFetch.TentativeTail(
+                        convertEntries(entries), cursor.findCommittedPosition(log)));
+            return;
+          }
           boolean isRecent =
               request.afterPosition() > 0
                   && log.getLastPosition() - request.afterPosition()
@@ -80,11 +91,12 @@ public final class TailServer {
   private static LogFetch.Response createTail(List<LogEntry> entries, boolean isContinuation) {
     return entries.isEmpty()
         ? new LogFetch.Unavailable()
-        : new LogFetch.Tail(
-            entries.stream()
-                .map(entry ->
-                    new LogFetch.HashedEntry(entry.position(), entry.hash(), entry.payload()))
-                .toList(),
-            isContinuation);
+        : new LogFetch.Tail(convertEntries(entries), isContinuation);
+  }
+
+  private static List<LogFetch.HashedEntry> convertEntries(List<LogEntry> entries) {
+    return entries.stream()
+        .map(entry -> new LogFetch.HashedEntry(entry.position(), entry.hash(), entry.payload()))
+        .toList();
   }
 }

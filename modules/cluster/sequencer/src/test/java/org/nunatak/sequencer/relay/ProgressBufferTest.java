@@ -19,6 +19,7 @@ class ProgressBufferTest {
   void sendsAtOnceWhenTheLastMemberHasReportedARound() {
     buffer.setMembers(Set.of(SELF_ID, 2L, 3L));
 
+    assertThat(addReport(SELF_ID, 10)).isEqualTo(ROUND_INTERVAL.dividedBy(2));
     assertThat(addReport(SELF_ID, 10)).isGreaterThan(ROUND_INTERVAL);
     assertThat(addReport(2, 10)).isEqualTo(ROUND_INTERVAL.dividedBy(2));
     assertThat(addReport(SELF_ID, 20)).isPositive();
@@ -28,6 +29,16 @@ class ProgressBufferTest {
         .extracting(ProgressReport::durablePosition)
         .containsExactly(20L, 10L, 10L);
     assertThat(buffer.removeReports()).isEmpty();
+  }
+
+  @Test
+  void waitsForTheCommitMarkerOfTheRound() {
+    buffer.setMembers(Set.of(SELF_ID, 2L, 3L, 4L));
+
+    addReport(2, 10);
+    addReport(3, 10);
+    assertThat(addReport(4, 10)).isEqualTo(ROUND_INTERVAL.dividedBy(2));
+    assertThat(addReport(SELF_ID, 10)).isZero();
   }
 
   @Test
@@ -59,11 +70,13 @@ class ProgressBufferTest {
             position,
             0,
             position,
-            0,
+            position,
             List.of(),
             0,
             false,
             DiskSpeed.NORMAL,
+            0,
+            0,
             0,
             0,
             0),

@@ -19,6 +19,7 @@ import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.sequencer.delivery.ServedLog;
+import org.nunatak.sequencer.delivery.StreamCursor;
 import org.nunatak.simulatedruntime.Simulation;
 
 final class RelayBatchTest {
@@ -95,7 +96,7 @@ final class RelayBatchTest {
 
     LogFetch.Response response =
         new TailServer(loop, Runnable::run, log)
-            .handleFetch(new LogFetch(1, 0, 0, 0, 0, null))
+            .continueStream(StreamCursor.ofRequest(new LogFetch(1, 0, 0, 0, 0, null)))
             .join();
 
     assertThat(((LogFetch.Tail) response).entries())

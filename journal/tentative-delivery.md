@@ -1,0 +1,57 @@
+# Delivering each round while the log replicates it
+
+## Problem
+
+At full size a commit took about 50 ms against a limit of 10: terms 8, to the leader and back 9, the log 10, and delivery 24 to 30. The log and the delivery ran one after the other.
+[An earlier attempt](commit-hops.md#early-delivery-cannot-keep-the-witness-poll) to overlap them stopped at the witness poll: a replica's copy no longer shows that the entry was committed, so it cannot expose a voter that has lost the entry.
+
+The poll needs only a position and a hash, though. Any node outside the log can fsync those during the delivery.
+
+## Design
+
+| Part | Rule |
+|---|---|
+| Voter | Streams the entries of a round to the relays as the round starts, with the committed position. An empty entry ends them, so all are of one leadership |
+| Relay | Passes on commits, terms and aborts at once. Any other record may change ranges or open a gap, and waits for its commit, as do all after it |
+| Stream | Its cursor has two positions, received and committed. A new request always names the last committed entry, so no state outlives a stream, and a hash that differs among uncommitted entries is no divergence |
+| Replica | Writes a tentative record, and with the same fsync an ordinary delivery for what has been committed since. The tentative record stays, also through checkpoints, until the node has applied its position or a later leadership |
+| Commit marker | A relay's own replica fsyncs its applied position for each round, although it has no entry in it |
+| Leader | Counts a tentative position of its own leadership up to the markers of two nodes outside the log, in different zones |
+| `recover` | A history of replicas continues with the tentative entries that all ranges have, up to the first later leadership that a survivor knows. They are `Unconfirmed` |
+
+Two choices kept it small. **Each entry is written twice**, so the replay, the checkpoints and the copies know only committed deliveries; that costs a replica about 170 kB/s in the working day.
+And **the marker is the applied position**, which the report (`resumePosition`), the witness poll and the lineage already handle. A separate marker file would have needed its own rules for former relays and forked histories.
+Any replica's applied position counts too, so without two relays a commit waits as before.
+
+## Figures
+
+`CommitPathBenchmark` with `costly-packets`, 26 triples and 12 new terms per commit, 2,000 commits/s and 4,000 snapshots/s. One second of one seed, without the client's 3 ms; repeats differ by 1 to 2 ms with stalls.
+
+| p50; p99 in ms | Before | Tentative delivery |
+|---|---|---|
+| 48 nodes | 25.5; 31 | 21.0; 26 |
+| With `stalls:28` | 40.5; 75 | 36.4; 70 |
+| And a zone down | 66.2; 127 | 53.8; 89 |
+
+Packets per commit are unchanged: a commit notice travels with the next round, and a marker with the group's reports.
+
+It also replaces the [direct delivery](commit-hops.md#direct-delivery) of 17 to 32 nodes, which was deleted:
+
+| 24 nodes: p50; p99 in ms | Direct | Tentative, through relays |
+|---|---|---|
+| 300 commits/s | 20.6; 25 | 18.7; 24 |
+| 2,000 commits/s | 25.2; 31 | 20.6; 25 |
+| With `stalls:28` | 35.5; 78 | 33.4; 65 |
+| Packets/s at the leader, 2,000 commits/s | 13,700 | 8,700 |
+
+## Checks
+
+`DurableAcknowledgements` now reads tentative entries from the synced bytes, and requires the two markers whenever a majority depends on them. `TentativeDeliveryTest` checks every acknowledgement in that way.
+
+| Planted fault | Found by |
+|---|---|
+| The tentative record is not written | The checker, under lost and repeated messages; the recovery from tentative entries |
+| A checkpoint drops the tentative entries | `aCheckpointKeepsTentativeEntries` |
+| The leader counts the report of an earlier leadership | The checker, after a leader that was cut off from its followers |
+| The leader ignores the markers | The checker, with a slow log; a voter that loses the last entry in a power loss |
+| `recover` keeps entries that a later leadership has replaced | `aRecoveryOmitsTentativeEntriesThatALaterLeadershipHasReplaced` |
