@@ -4,7 +4,7 @@ Independent testers (models) found these. Each test failed before its fix.
 
 | What happened | Cause | Fix, and what else was considered | Test |
 |---|---|---|---|
-| A node on an image from its time as the only member served and acknowledged commits beside the cluster, which had removed it | The [witness poll](../witness-poll.md) asks the members that the node knows, here none. Callers with the same cluster ID were ignored | `LaterMemberSearch` finds the forgotten members, and the poll asks them too, so the node catches up. Stopping at the first call was not enough: the node leads before it arrives. That stop remains for the end of a partition. A standalone node does not wait, since it would delay every restart of a development setup | `SecondClusterTest` |
+| A node on an image from its time as the only member served and acknowledged commits beside the cluster, which had removed it | The [witness poll](../witness-poll.md) asks the members that the node knows, here none. Callers with the same cluster ID were ignored | The poll of a node without known peers waits its whole 2 s, and includes each node of the cluster that calls or answers from the `join` list, so the node catches up. A search before the files are opened was built first, and delayed the report of damage. Stopping at the first call was not enough: the node leads before it arrives. That stop remains for the end of a partition. A standalone node does not wait, since it would delay every restart of a development setup | `SecondClusterTest` |
 | An empty node at the address of a decommissioned first seed joined the old cluster | Only memory linked a seed to a node ID | An invitation lists the decommissioned addresses, and its receiver compares them with its own. The sender cannot: a `join` entry need not spell the recorded address | The same |
 | A voter with old metadata stopped a new cluster at a decommissioned address, or invited its empty node | Every call to a recorded address was a claim | A node asks first. `AddressClaimer` claims only with current metadata, or after a search in which no node named a leader. A voter that reaches the address but not its cluster still claims it, since a second cluster looks the same | The same |
 | Under `LANG=fa_IR`, a JSON-LD number was stored with a Persian digit, and filters got 500 | `%d` follows the default locale | `Main` sets the root locale first, and an architecture test lets no other class set one. A static check of the 649 format calls would not have covered libraries | `fixed/test_locale_digits` |

@@ -36,6 +36,15 @@ public interface AppliedLog {
   /** Returns all nodes that apply the log, voters or not. */
   List<Peer> listMembers();
 
+  /**
+   * Returns whether the node knew no other member at its start. Its device may then have been
+   * rolled back to the time before others joined, whom {@link #listMembers} includes once they have
+   * called.
+   */
+  default boolean mayHaveLaterMembers() {
+    return false;
+  }
+
   /** Returns whether the files may be a copy from before other nodes joined. */
   default boolean mayHaveUnknownMembers() {
     return false;

@@ -77,6 +77,9 @@ final class WitnessPoll {
   private EntryId lastMatchedId = EntryId.NONE;
   private long tickCount;
 
+  /** See {@link AppliedLog#mayHaveLaterMembers}. */
+  private boolean awaitsLaterMembers;
+
   /** The ticks since a majority of the voters was heard. Others may return along with those. */
   private long graceTickCount;
 
@@ -97,6 +100,7 @@ final class WitnessPoll {
     this.eventExecutor = eventExecutor;
     this.owner = owner;
     selfNodeId = raftTransport.getSelf().nodeId();
+    awaitsLaterMembers = appliedLog.mayHaveLaterMembers();
     localWitness = new Witness(store, appliedLog, selfNodeId);
   }
 
@@ -163,6 +167,9 @@ final class WitnessPoll {
       appliedLog.listMembers().forEach(this::addPeer);
       store.getOutline().getVoters().getPeers().forEach(this::addPeer);
     }
+    if (awaitsLaterMembers) {
+      appliedLog.listMembers().forEach(this::addPeer);
+    }
     // The leader judges a node whose positions have been used again. During a repeated poll,
     // this log may receive a missing entry from a leader that is not quarantined.
     unmatchedReports
@@ -174,7 +181,7 @@ final class WitnessPoll {
     if (unmatchedReports.isEmpty()
         && owner.hasVoterReports()
         && (graceTickCount >= Timing.STATUS_GRACE_TICKS
-            || reportedNodeIds.containsAll(peersByNodeId.keySet())
+            || (reportedNodeIds.containsAll(peersByNodeId.keySet()) && !awaitsLaterMembers)
             || (!returnedNodeIds.isEmpty() && hasRedundantMajority()))) {
       completePoll();
     }
@@ -258,6 +265,7 @@ final class WitnessPoll {
     lastMatchedId = EntryId.NONE;
     returnedNodeIds.clear();
     senderNodeIds.clear();
+    awaitsLaterMembers = false;
     phase = Phase.COMPLETE;
   }
 

@@ -103,8 +103,8 @@ final class ClusterAnnouncer {
 
   /**
    * Calls the addresses of seeds and decommissioned nodes that no member has. A recovery may
-   * continue the cluster at one of them, or a former member may wait there in a {@link
-   * LaterMemberSearch}.
+   * continue the cluster at one of them, or a former member may start there on its state as the
+   * only member, and waits 2 s for a call.
    */
   private void callVacantAddresses(ClusterState state) {
     List<Peer> memberAddresses =

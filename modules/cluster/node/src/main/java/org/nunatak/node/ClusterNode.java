@@ -1,7 +1,6 @@
 package org.nunatak.node;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -72,7 +71,6 @@ final class ClusterNode implements Node {
       Transport discoveryTransport,
       NodeSettings settings,
       NodeIdentity identity,
-      List<Peer> laterMembers,
       Discovery discovery,
       Supplier<Placement> placementFactory) {
     this.environment = environment;
@@ -90,6 +88,11 @@ final class ClusterNode implements Node {
     boolean isNew =
         identity.isFounding() || !environment.getDisk().exists(identity.getStoreDirectoryName());
     boolean hasPeers = !identity.knownPeers().isEmpty();
+    boolean mayHaveLaterMembers =
+        !hasPeers
+            && !isNew
+            && !settings.isStandalone()
+            && !SoleMemberFile.hasConfirmation(environment.getDisk());
     // With known peers, a leader with a copied log waits for a majority of the nodes instead.
     boolean mayHaveUnknownMembers =
         !SoleMemberFile.checkSoleMember(environment.getDisk())
@@ -134,7 +137,8 @@ final class ClusterNode implements Node {
                       new ReplicaLog(
                           storage::getAppliedHistory,
                           storage::getClusterState,
-                          laterMembers,
+                          discovery::listDiscoveredPeers,
+                          mayHaveLaterMembers,
                           mayHaveUnknownMembers),
                       identity.isFounding()));
     } catch (RuntimeException failure) {
@@ -217,7 +221,6 @@ final class ClusterNode implements Node {
             discovery,
             self,
             settings.seeds(),
-            laterMembers,
             identityUpdater,
             new WaitReporter(loop, gateway, tracker, initialReplication));
     replica.addScrubbedFiles(sequencer.getLogFiles());

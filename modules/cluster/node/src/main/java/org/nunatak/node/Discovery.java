@@ -181,6 +181,11 @@ final class Discovery {
         .collect(Collectors.joining("; "));
   }
 
+  /** Returns the nodes of this cluster that have recently called or answered. */
+  List<Peer> listDiscoveredPeers() {
+    return transport.getDiscoveredPeers();
+  }
+
   void forgetAddresses() {
     transport.clearDiscoveredPeers();
   }

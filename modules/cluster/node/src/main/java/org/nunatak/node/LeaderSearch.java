@@ -24,15 +24,10 @@ final class LeaderSearch {
   private final AtomicBoolean hasReportedOtherCluster = new AtomicBoolean();
   private int nextSeedIndex;
 
-  /** {@code laterMembers} are the result of the {@link LaterMemberSearch}. */
-  LeaderSearch(
-      Discovery discovery, AddressClaimer claimer, List<Peer> seeds, List<Peer> laterMembers) {
+  LeaderSearch(Discovery discovery, AddressClaimer claimer, List<Peer> seeds) {
     this.discovery = discovery;
     this.claimer = claimer;
-    this.seeds =
-        Stream.concat(seeds.stream(), laterMembers.stream().map(Peer::withoutNodeId))
-            .distinct()
-            .toList();
+    this.seeds = seeds;
   }
 
   /** Returns the leader of the cluster of {@code identity}, if one of the asked nodes knows it. */
@@ -62,6 +57,13 @@ final class LeaderSearch {
   /** Returns the known peers, and the next part of the join list. */
   private List<Peer> selectTargets(NodeIdentity identity) {
     List<Peer> targets = new ArrayList<>(identity.knownPeers());
+    if (targets.isEmpty()) {
+      // A node that has forgotten the later members knows only those that have called it.
+      discovery.listDiscoveredPeers().stream()
+          .filter(peer -> peer.nodeId() != identity.nodeId())
+          .limit(NodeIdentity.KNOWN_PEER_LIMIT)
+          .forEach(peer -> targets.add(peer.withoutNodeId()));
+    }
     int seedCount =
         Math.min(
             seeds.size(),

@@ -51,7 +51,6 @@ final class MembershipClient {
       Discovery discovery,
       NodeInfo self,
       List<Peer> seeds,
-      List<Peer> laterMembers,
       IdentityUpdater identityUpdater,
       WaitReporter waitReporter) {
     this.environment = environment;
@@ -69,7 +68,7 @@ final class MembershipClient {
             leaderTracker,
             gateway::getClusterState,
             identityUpdater::isCurrent);
-    leaderSearch = new LeaderSearch(discovery, claimer, seeds, laterMembers);
+    leaderSearch = new LeaderSearch(discovery, claimer, seeds);
     joinRequest = new JoinRequest(self, identityUpdater.getDirectoryNodeIds());
     loop.execute(
         new ClusterAnnouncer(

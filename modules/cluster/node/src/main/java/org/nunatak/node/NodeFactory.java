@@ -257,18 +257,7 @@ public final class NodeFactory implements StartingNode {
       updated.write(disk);
     }
     // A member repairs damaged files in place, unless it has the only copy of their data.
-    if (!identity.knownPeers().isEmpty()
-        || identity.isFounding()
-        || settings.isStandalone()
-        || SoleMemberFile.hasConfirmation(disk)) {
-      openNode(updated, List.of());
-      return;
-    }
-    Futures.onCompletion(
-        LaterMemberSearch.findMembers(loop, discovery, identity, joinList.listOtherSeeds()),
-        loop,
-        laterMembers -> runStep(() -> openNode(updated, laterMembers)),
-        environment::halt);
+    openNode(updated);
   }
 
   /**
@@ -365,24 +354,17 @@ public final class NodeFactory implements StartingNode {
 
     identity.write(disk);
 
-    openNode(identity, List.of());
+    openNode(identity);
   }
 
-  private void openNode(NodeIdentity identity, List<Peer> laterMembers) {
+  private void openNode(NodeIdentity identity) {
     NodeStateFile.convertMarkers(disk);
     openedClusterId = identity.clusterId();
     waitDescription = STARTING_MESSAGE;
     Supplier<ClusterNode> constructor =
         () ->
             new ClusterNode(
-                environment,
-                loop,
-                transport,
-                settings,
-                identity,
-                laterMembers,
-                discovery,
-                placementFactory);
+                environment, loop, transport, settings, identity, discovery, placementFactory);
     try {
       future.complete(constructor.get());
     } catch (SoleLogRepair.DamageException damage) {

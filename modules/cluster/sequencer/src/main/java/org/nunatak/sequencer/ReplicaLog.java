@@ -13,12 +13,13 @@ import org.nunatak.rpc.Peer;
 /**
  * Shows the log what the replica of this node has applied.
  *
- * @param laterMembers the nodes of this cluster that a sole member has found at its start
+ * @param discoveredPeers the nodes of this cluster that have called or answered, members or not
  */
 public record ReplicaLog(
     Supplier<AppliedHistory> history,
     Supplier<ClusterState> state,
-    List<Peer> laterMembers,
+    Supplier<List<Peer>> discoveredPeers,
+    boolean mayHaveLaterMembers,
     boolean mayHaveUnknownMembers)
     implements AppliedLog {
   @Override
@@ -30,9 +31,9 @@ public record ReplicaLog(
   @Override
   public List<Peer> listMembers() {
     List<Peer> members = state.get().getNodes().stream().map(NodeInfo::peer).toList();
-    return members.size() > 1
+    return members.size() > 1 || !mayHaveLaterMembers
         ? members
-        : Stream.concat(members.stream(), laterMembers.stream()).toList();
+        : Stream.concat(members.stream(), discoveredPeers.get().stream()).toList();
   }
 
   @Override
