@@ -59,6 +59,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Thirty nights, and a nearly full disk](growth.md)
 - [Hedging reads](hedging.md)
 - [Transport, event loops and fsync](transport.md)
+- [What a message costs between separate machines](message-costs.md)
 - [Peer health, retries and failover latency](peer-health.md)
 
 ## Queries
