@@ -16,6 +16,7 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.Node;
 import org.nunatak.protocol.Futures;
+import org.nunatak.query.CatalogRefresher;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.text.TextSearch;
@@ -84,6 +85,9 @@ final class DataServices implements AutoCloseable {
             dataDirectory.getScratchPath("text-index"));
 
     closer.register(queryEngine::close);
+    CatalogRefresher catalogRefresher = new CatalogRefresher(gateway, queryEngine);
+    closer.register(catalogRefresher::close);
+    catalogRefresher.start();
     TextSearch textSearch = queryEngine.getTextSearch();
     textSearch.setEnabled(settings.textIndex);
     FunctionCounter.builder("nunatak.text.searches", textSearch, TextSearch::getSearchCount)
@@ -114,7 +118,9 @@ final class DataServices implements AutoCloseable {
                 settings.getRemoteHostPolicy()::isAllowed,
                 dataDirectory.createScratchDirectory("download"),
                 settings.readDefaultPrefixes()));
-    sparqlService.setTraceListener(new TrafficMetrics(registry)::recordQuery);
+    TrafficMetrics trafficMetrics = new TrafficMetrics(registry);
+    sparqlService.setTraceListener(trafficMetrics::recordQuery);
+    sparqlService.setPhaseListener(trafficMetrics::recordPhases);
     int bodyByteLimit =
         (int)
             Math.min(

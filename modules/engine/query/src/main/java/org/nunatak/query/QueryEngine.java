@@ -278,13 +278,17 @@ public final class QueryEngine implements AutoCloseable {
 
   private void useRecentSource(Consumer<StatementSource> action) {
     try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(gateway.getKnownTimestamp()))) {
-      action.accept(
-          openSource(
-              snapshot.getLocalRead(),
-              snapshot.getCopyRead(),
-              null,
-              new Deadline(MEASUREMENT_TIMEOUT)));
+      action.accept(openReplicaSource(snapshot, new Deadline(MEASUREMENT_TIMEOUT)));
     }
+  }
+
+  /** Returns a source whose reads do not make this node copy anything. */
+  StatementSource openReplicaSource(Snapshot snapshot, Deadline deadline) {
+    return openSource(snapshot.getLocalRead(), snapshot.getCopyRead(), null, deadline);
+  }
+
+  Statistics getStatistics() {
+    return statistics;
   }
 
   private StatementSource openSource(

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
+import org.nunatak.protocol.Futures;
 import org.nunatak.query.rowterms.RowTermStore;
 import org.nunatak.runtime.DerivedSpace;
 import org.nunatak.storage.key.Key;
@@ -297,6 +298,30 @@ class RemoteReadTest {
         List.of(createItem(77)),
         request -> trace.traceRequest(() -> cluster.getEngine().explainQuery(query, request)));
     assertThat(sumRounds(trace, "query.")).as(trace.formatSummary()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void theFirstQueryOfANodePlansWithoutMessagesAfterTheCatalog() {
+    int lastIndex = cluster.getEngines().size() - 1;
+    cluster.setCoordinator(lastIndex - 1);
+    Gateway gateway = cluster.getNodes().getGateway(lastIndex - 1);
+    try (CatalogRefresher refresher = new CatalogRefresher(gateway, cluster.getEngine())) {
+      Futures.await(gateway.openSnapshot(EngineCluster.TIMEOUT)).close();
+      refresher.refreshIfOutdated();
+      PreparedQuery query =
+          cluster.prepareQuery(
+              "SELECT * { ?a :next ?key ; :comment ?b ; :parent ?c . ?c :label ?d }", "key");
+      RoundTrace trace = new RoundTrace();
+      trace.traceRequest(() ->
+          cluster.runRequest(
+              List.of(createItem(77)),
+              request -> cluster.getEngine().explainQuery(query, request)));
+      assertThat(sumRounds(trace, "query.") + sumRounds(trace, "lexicon."))
+          .as(trace.formatSummary())
+          .isZero();
+    } finally {
+      cluster.setCoordinator(lastIndex);
+    }
   }
 
   /** Returns the minimum of some runs, since a busy machine makes a query repeat late reads. */

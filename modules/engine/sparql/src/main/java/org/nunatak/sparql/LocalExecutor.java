@@ -93,7 +93,10 @@ final class LocalExecutor {
     InferenceCompiler.ResultWriter writer =
         (shape, runOptions, output) ->
             shape.writeResult(
-                createEvaluation(query, runOptions, snapshot, recorder), format, output);
+                createEvaluation(query, runOptions, snapshot, recorder),
+                query.variableNames,
+                format,
+                output);
     long elapsedNanos =
         Nesting.guardStack(() -> {
           long startNanos = System.nanoTime();

@@ -1,5 +1,6 @@
 package org.nunatak.sparql;
 
+import java.util.function.UnaryOperator;
 import org.nunatak.sparql.evaluation.QueryShape;
 import org.nunatak.term.TermBatch;
 
@@ -9,7 +10,12 @@ public final class ParsedQuery {
   final QueryShape shape;
   final TermBatch parameters;
 
-  ParsedQuery(String text, QueryShape shape, TermBatch parameters) {
+  /** Maps the variable names of {@link #shape} to those of {@link #text}. */
+  final UnaryOperator<String> variableNames;
+
+  ParsedQuery(
+      String text, QueryShape shape, TermBatch parameters, UnaryOperator<String> variableNames) {
+    this.variableNames = variableNames;
     this.text = text;
     this.shape = shape;
     this.parameters = parameters;

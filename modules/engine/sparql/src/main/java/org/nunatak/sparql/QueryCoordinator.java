@@ -82,6 +82,10 @@ final class QueryCoordinator {
   private int damageCount;
   private boolean hasRunElsewhere;
 
+  private final long startNanos = System.nanoTime();
+  private volatile long executionNanos;
+  private volatile long confirmationNanos;
+
   /** {@code grantPrediction} is present if the request's options have unconfirmed grants. */
   QueryCoordinator(
       Services services,
@@ -114,6 +118,15 @@ final class QueryCoordinator {
     return hasRunElsewhere;
   }
 
+  /** Returns the phases of a query whose result has just been released. */
+  QueryPhases measurePhases() {
+    long confirmedNanos = Math.max(executionNanos, confirmationNanos);
+    return new QueryPhases(
+        executionNanos,
+        confirmedNanos - executionNanos,
+        System.nanoTime() - startNanos - confirmedNanos);
+  }
+
   private void stopPredicting() {
     mayPredictSnapshot = false;
     if (grantPrediction != null) {
@@ -133,6 +146,7 @@ final class QueryCoordinator {
       return repeatQuery();
     }
     sink.finishOutput();
+    executionNanos = System.nanoTime() - startNanos;
     return attempt
         .validateResult()
         .thenCompose(isValid ->
@@ -291,7 +305,8 @@ final class QueryCoordinator {
         currentTimestamp =
             services
                 .gateway()
-                .requestTimestamp(request.ticket(), options.deadline().getRemaining());
+                .requestTimestamp(request.ticket(), options.deadline().getRemaining())
+                .whenComplete((_, _) -> confirmationNanos = System.nanoTime() - startNanos);
       }
       currentTimestamp = currentTimestamp.thenApply(current -> Math.max(current, issuedTimestamp));
       return currentTimestamp;

@@ -12,12 +12,14 @@ import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.browse.SnapshotBrowser;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.QueryShape;
 import org.nunatak.sparql.evaluation.RemoteClient;
 import org.nunatak.sparql.inference.InferenceCompiler;
 import org.nunatak.sparql.syntax.Nesting;
+import org.nunatak.sparql.syntax.NumberedQuery;
 import org.nunatak.sparql.syntax.QuerySyntax;
 import org.nunatak.sparql.syntax.ShapeCache;
 import org.nunatak.sparql.update.ChangeCounter;
@@ -39,6 +41,7 @@ public final class SparqlService {
   private final QueryCoordinator.Services services;
   private final ForwardServer forwardServer;
   private volatile Consumer<RoundTrace> traceListener = _ -> {};
+  private volatile Consumer<QueryPhases> phaseListener = _ -> {};
 
   public SparqlService(
       Gateway gateway, QueryEngine engine, BulkWriters bulkWriters, SparqlSettings settings) {
@@ -78,12 +81,31 @@ public final class SparqlService {
     traceListener = listener;
   }
 
+  /** {@code listener} receives the phases of each query that this node has received and run. */
+  public void setPhaseListener(Consumer<QueryPhases> listener) {
+    phaseListener = listener;
+  }
+
   /** Parses a query. An error names its line and column. */
   public ParsedQuery parseQuery(String text, RequestOptions options) {
+    NumberedQuery numbered = NumberedQuery.numberVariables(text);
+    try {
+      return findShape(text, numbered, options);
+    } catch (StoreException failure) {
+      if (failure.getCode() != StoreException.Code.INVALID_INPUT
+          || numbered.originalNames().isEmpty()) {
+        throw failure;
+      }
+      // The message must have the user's columns and variables.
+      return findShape(text, NumberedQuery.keepVariables(text), options);
+    }
+  }
 
+  private ParsedQuery findShape(String text, NumberedQuery numbered, RequestOptions options) {
     ShapeCache.Match<QueryShape> match =
-        Nesting.guardStack(() -> queryCache.findShape(text, options.baseIri(), options.deadline()));
-    return new ParsedQuery(text, match.shape(), match.parameters());
+        Nesting.guardStack(
+            () -> queryCache.findShape(numbered.text(), options.baseIri(), options.deadline()));
+    return new ParsedQuery(text, match.shape(), match.parameters(), numbered::getOriginalName);
   }
 
   /** Runs a query, streams its result, and returns the timestamp of its snapshot. */
@@ -118,6 +140,7 @@ public final class SparqlService {
         .thenApply(timestamp -> {
           if (!coordinator.hasRunElsewhere()) {
             traceListener.accept(trace);
+            phaseListener.accept(coordinator.measurePhases());
           }
           return timestamp;
         });
@@ -157,7 +180,8 @@ public final class SparqlService {
 
   /** Returns the plan of a query; with {@code analyze}, runs it and adds the actual figures. */
   public String explainQuery(ParsedQuery query, RequestOptions options, boolean analyze) {
-    return executor.explainQuery(query, options, analyze);
+    return executor.explainQuery(
+        findShape(query.text, NumberedQuery.keepVariables(query.text), options), options, analyze);
   }
 
   /**

@@ -14,7 +14,7 @@ import org.nunatak.runtime.CommitTimer;
 
 /** Publishes the durations of the phases of commits. Thread-safe. */
 public final class CommitMetrics implements CommitTimer {
-  private static final Duration[] BOUNDS =
+  static final Duration[] BOUNDS =
       LongStream.of(1, 2, 4, 8, 16, 32, 64, 128, 512)
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);

@@ -4,13 +4,16 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.rpc.TrafficCounters;
+import org.nunatak.sparql.QueryPhases;
 
-/** Publishes the requests between nodes, and the rounds that queries wait for. Thread-safe. */
+/** Publishes the requests between nodes, and what queries wait for. Thread-safe. */
 public final class TrafficMetrics {
   private static final double[] ROUND_BOUNDS = {0.5, 1, 2, 3, 4, 6, 10};
 
@@ -19,10 +22,16 @@ public final class TrafficMetrics {
   private final MeterRegistry registry;
   private final DistributionSummary roundsPerQuery;
   private final Counter repeatedQueries;
+  private final Timer executionTimer;
+  private final Timer voterTimer;
+  private final Timer logTimer;
   private final Map<String, CauseCounters> countersByCause = new ConcurrentHashMap<>();
 
   public TrafficMetrics(MeterRegistry registry) {
     this.registry = registry;
+    executionTimer = createPhaseTimer("execution", registry);
+    voterTimer = createPhaseTimer("voters", registry);
+    logTimer = createPhaseTimer("log", registry);
     repeatedQueries =
         Counter.builder("nunatak.query.repeated")
             .description("Queries that ran again because a commit had changed what they read")
@@ -61,6 +70,20 @@ public final class TrafficMetrics {
           counters.rounds().increment(rounds.roundCount());
           counters.calls().increment(rounds.callCount());
         });
+  }
+
+  public void recordPhases(QueryPhases phases) {
+    executionTimer.record(phases.executionNanos(), TimeUnit.NANOSECONDS);
+    voterTimer.record(phases.voterNanos(), TimeUnit.NANOSECONDS);
+    logTimer.record(phases.logNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private static Timer createPhaseTimer(String phase, MeterRegistry registry) {
+    return Timer.builder("nunatak.query.phase")
+        .description("Duration of a phase of queries")
+        .tag("phase", phase)
+        .serviceLevelObjectives(CommitMetrics.BOUNDS)
+        .register(registry);
   }
 
   private CauseCounters createCauseCounters(String cause) {

@@ -69,7 +69,7 @@ final class Measurements {
         return statistics.getGraphCount(measured);
       }
       deferred.add(statistics::getGraphCount);
-      return GraphCounter.ASSUMED_GRAPH_COUNT;
+      return Statistics.ASSUMED_GRAPH_COUNT;
     });
   }
 

@@ -39,6 +39,9 @@ public final class PlanCache {
   /** Planning recurses once per pattern, and the stack of any thread has room for this many. */
   private static final int MAX_ORDINARY_PATTERN_COUNT = 128;
 
+  /** Up to this size, the first plan of a shape is not cached. */
+  private static final int MAX_REPLANNED_PATTERN_COUNT = 32;
+
   private static final long PLAN_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /** A plan on guessed join sizes runs only if its work is below that of two more rounds. */
@@ -64,6 +67,7 @@ public final class PlanCache {
 
   private final QuadEstimator estimator;
   private int patternCount;
+  private volatile boolean hasPlanned;
 
   private final Map<LongArrayList, Entry> entries = new ConcurrentHashMap<>();
 
@@ -140,7 +144,11 @@ public final class PlanCache {
       if (deferred.isEmpty() || plan.totalCost() <= MAX_GUESSED_PLAN_NANOS) {
         Future<?> refinement =
             deferred.isEmpty() ? null : statistics.getRunner().runInBackground(deferred);
-        addPlan(key, plan, refinement, deadline.getMemory().getNode().getDerivedValues());
+        // Keeping the plan of a shape that never recurs costs the collector more than planning.
+        if (hasPlanned || patternCount > MAX_REPLANNED_PATTERN_COUNT) {
+          addPlan(key, plan, refinement, deadline.getMemory().getNode().getDerivedValues());
+        }
+        hasPlanned = true;
         return plan;
       }
       MeasurementRunner.runConcurrently(deferred, bindings.source());

@@ -71,8 +71,7 @@ final class RowCounts {
     return CompletableFuture.completedFuture(entry.rowCount);
   }
 
-  private CompletableFuture<Long> measureRowCount(
-      StatementSource source, KeySet keys, boolean cachesZero) {
+  CompletableFuture<Long> measureRowCount(StatementSource source, KeySet keys, boolean cachesZero) {
     return source
         .requestRowCount(keys.order, keys.intervals)
         .thenApply(rowCount -> {

@@ -32,6 +32,11 @@ import org.nunatak.storage.key.KeyInterval;
  */
 public final class Statistics {
   private static final int SAMPLE_SIZE = 64;
+  private static final int MAX_GRAPH_SAMPLE_COUNT = 4;
+
+  /** The estimate if the samples do not find all graphs. */
+  static final int ASSUMED_GRAPH_COUNT = 1000;
+
   private static final int COLUMN_BYTES = 96;
 
   private static final int MIN_EFFECTIVE_SAMPLE_SIZE = 16;
@@ -72,6 +77,11 @@ public final class Statistics {
   /** Returns a recent estimate of the statements that match {@code pattern}. */
   long getRowCount(StatementSource source, TriplePattern pattern) {
     return Futures.await(requestRowCount(source, pattern));
+  }
+
+  /** Replaces the cached count of {@code pattern} with a current one. */
+  void refreshRowCount(StatementSource source, TriplePattern pattern) {
+    Futures.await(rowCounts.measureRowCount(source, getKeys(pattern), false));
   }
 
   MeasurementRunner getRunner() {
@@ -355,7 +365,12 @@ public final class Statistics {
   double getGraphCount(StatementSource source) {
     return distinctCounts.getValue(
         createColumn(source, ALL_STATEMENTS, AccessPath.NO_POSITION),
-        () -> (double) GraphCounter.estimateGraphCount(source));
+        () -> {
+          DistinctValues graphs =
+              DistinctValues.sampleValues(
+                  source, IndexOrder.GSPO, Prefixes.EMPTY_PREFIX, MAX_GRAPH_SAMPLE_COUNT);
+          return graphs.isComplete() ? Math.max(1.0, graphs.values().size()) : ASSUMED_GRAPH_COUNT;
+        });
   }
 
   /** Returns the sorted values of {@code column} in evenly spaced rows. */

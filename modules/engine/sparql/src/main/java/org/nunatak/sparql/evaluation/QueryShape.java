@@ -2,8 +2,10 @@ package org.nunatak.sparql.evaluation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
@@ -30,7 +32,11 @@ import org.nunatak.term.TermBatchBuilder;
 public final class QueryShape {
   private interface ResultProducer {
     void writeResult(
-        PreparedQuery plan, Evaluation evaluation, ResultFormat format, ResponseSink sink);
+        PreparedQuery plan,
+        Evaluation evaluation,
+        UnaryOperator<String> variableNames,
+        ResultFormat format,
+        ResponseSink sink);
   }
 
   private final QueryForm form;
@@ -137,8 +143,13 @@ public final class QueryShape {
     return dataset;
   }
 
-  public void writeResult(Evaluation evaluation, ResultFormat format, ResponseSink sink) {
-    producer.writeResult(plan, evaluation, format, sink);
+  /** {@code variableNames} gives each result variable its name in the output. */
+  public void writeResult(
+      Evaluation evaluation,
+      UnaryOperator<String> variableNames,
+      ResultFormat format,
+      ResponseSink sink) {
+    producer.writeResult(plan, evaluation, variableNames, format, sink);
   }
 
   public String explainPlan(Evaluation evaluation, boolean analyze) {
@@ -146,15 +157,15 @@ public final class QueryShape {
   }
 
   private static ResultProducer compileAsk() {
-    return (plan, evaluation, format, sink) ->
+    return (plan, evaluation, _, format, sink) ->
         ResultWriters.writeBoolean(format, sink, evaluation.hasSolution(plan));
   }
 
   private static ResultProducer compileSelect(Projection projection, List<String> names) {
-    ResultWriters writers = new ResultWriters(names);
-    return (plan, evaluation, format, sink) -> {
-      RowWriter writer = writers.createTableWriter(format, sink);
-
+    return (plan, evaluation, variableNames, format, sink) -> {
+      RowWriter writer =
+          ResultWriters.createTableWriter(
+              List.copyOf(Lists.transform(names, variableNames::apply)), format, sink);
       evaluation.writeResult(
           plan,
           writer,
@@ -171,7 +182,7 @@ public final class QueryShape {
   }
 
   private static ResultProducer compileConstruct(QuadTemplate template, boolean mayRepeatTriples) {
-    return (plan, evaluation, format, sink) -> {
+    return (plan, evaluation, _, format, sink) -> {
       RowWriter writer = ResultWriters.createGraphWriter(format, sink);
       TemplateTerms terms = new TemplateTerms(evaluation.getTerms());
       try (QueryMemory memory = evaluation.createMemory()) {
@@ -201,7 +212,7 @@ public final class QueryShape {
     TermBatch constants = TermBatch.fromNodes(nodes.stream().filter(Node::isURI).toList());
     int[] parameterIndexes =
         nodes.stream().mapToInt(syntax.parameters()::indexOf).filter(index -> index >= 0).toArray();
-    return (plan, evaluation, format, sink) -> {
+    return (plan, evaluation, _, format, sink) -> {
       try (QueryMemory memory = evaluation.createMemory()) {
         Describer describer = new Describer(memory, evaluation::recordAbsentSubject);
         Arrays.stream(evaluation.getTerms().resolveTerms(constants))

@@ -3,8 +3,6 @@ package org.nunatak.sparql.results;
 import static org.nunatak.sparql.results.OutputBuffer.encodeText;
 
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.term.TermBytes;
 
@@ -14,35 +12,28 @@ final class JsonResultWriter extends RowWriter {
   private static final byte[] DATATYPE = encodeText("\",\"datatype\":\"");
   private static final byte[] TERM_END = encodeText("\"}");
 
-  /** The constant text for one list of variables. */
-  static final class Layout {
-    private final String header;
+  private static final List<String> TERM_TYPES = List.of("uri", "bnode", "literal");
 
-    /** For each variable, the text before the value of an IRI, a blank node and a literal. */
-    private final byte[][] termStarts;
+  /** For each variable, the text before the value of an IRI, a blank node and a literal. */
+  private final byte[][] termStarts;
 
-    Layout(List<String> names) {
-      header =
-          names.stream()
-              .map(name -> '"' + name + '"')
-              .collect(
-                  Collectors.joining(
-                      ",", "{\"head\":{\"vars\":[", "]},\"results\":{\"bindings\":["));
-      termStarts =
-          names.stream()
-              .flatMap(name ->
-                  Stream.of("uri", "bnode", "literal")
-                      .map(type -> ",\"" + name + "\":{\"type\":\"" + type + "\",\"value\":\""))
-              .map(OutputBuffer::encodeText)
-              .toArray(byte[][]::new);
+  JsonResultWriter(ResponseSink sink, List<String> names) {
+    super(sink, formatHeader(names), "]}}\n");
+    termStarts = new byte[3 * names.size()][];
+    for (int index = 0; index < termStarts.length; index++) {
+      termStarts[index] =
+          encodeText(
+              ",\""
+                  + names.get(index / 3)
+                  + "\":{\"type\":\""
+                  + TERM_TYPES.get(index % 3)
+                  + "\",\"value\":\"");
     }
   }
 
-  private final byte[][] termStarts;
-
-  JsonResultWriter(ResponseSink sink, Layout layout) {
-    super(sink, layout.header, "]}}\n");
-    termStarts = layout.termStarts;
+  private static String formatHeader(List<String> names) {
+    String variables = names.isEmpty() ? "" : '"' + String.join("\",\"", names) + '"';
+    return "{\"head\":{\"vars\":[" + variables + "]},\"results\":{\"bindings\":[";
   }
 
   @Override

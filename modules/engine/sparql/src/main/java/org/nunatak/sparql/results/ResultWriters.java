@@ -4,21 +4,16 @@ import java.util.List;
 import org.nunatak.sparql.ResponseSink;
 import org.nunatak.sparql.ResultFormat;
 
-/** Creates the writers of SELECT results with one list of variables, and of the other forms. */
+/** Creates the writers of results. */
 public final class ResultWriters {
-  private final List<String> names;
-  private final JsonResultWriter.Layout jsonLayout;
+  private ResultWriters() {}
 
   /** {@code names} are SPARQL variable names, which need no escapes in any format. */
-  public ResultWriters(List<String> names) {
-    this.names = names;
-    this.jsonLayout = new JsonResultWriter.Layout(names);
-  }
-
-  public RowWriter createTableWriter(ResultFormat format, ResponseSink response) {
+  public static RowWriter createTableWriter(
+      List<String> names, ResultFormat format, ResponseSink response) {
     return RowWriter.createWriter(
         switch (format) {
-          case JSON -> sink -> new JsonResultWriter(sink, jsonLayout);
+          case JSON -> sink -> new JsonResultWriter(sink, names);
           case XML -> sink -> new XmlResultWriter(sink, names);
           case CSV -> sink -> new CsvResultWriter(sink, names, response.isForSpreadsheets());
           case TSV -> sink -> new TsvResultWriter(sink, names);

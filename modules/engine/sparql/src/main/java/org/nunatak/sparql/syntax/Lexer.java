@@ -106,6 +106,11 @@ final class Lexer {
     return true;
   }
 
+  /** Returns whether the token is exactly {@code asciiText}. */
+  boolean isText(String asciiText) {
+    return end - start == asciiText.length() && decodeText(start, end).equals(asciiText);
+  }
+
   /** Returns the unsigned byte at {@code index}, or 0 past the end. */
   int getByte(int index) {
     return index < text.length ? text[index] & 0xFF : 0;

@@ -1,5 +1,7 @@
 package org.nunatak.sparql.syntax;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,9 +21,9 @@ import org.nunatak.term.TermBatch;
 /**
  * Finds the compiled shape of a query or update without parsing it. Thread-safe.
  *
- * <p>The first lookup uses the skeleton, the text without any constant, and tells which constants
- * are in positions that can be parameters. The second uses the text without just those constants.
- * Jena runs only on a miss, on text in which marker IRIs replace the constants.
+ * <p>The key is the text without the constants that look like parameters. Jena runs only on a miss,
+ * on text in which marker IRIs replace those constants. If some of them cannot be parameters, the
+ * entry names the others, for a second lookup.
  *
  * @param <T> the parsed form of a shape
  * @param <S> the compiled form of a shape
@@ -34,14 +36,21 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     T parseRequest(String text, String baseIri, ParameterLifter lifter, ParsedSize iriSize);
   }
 
-  private record Skeleton(BitSet liftedConstants, Map<String, byte[]> namespaces) {}
+  /**
+   * The result of parsing a text with markers.
+   *
+   * @param liftedConstants the markers that are in positions of parameters
+   * @param shape null unless those are all markers
+   */
+  private record Entry<S>(
+      BitSet liftedConstants, Map<String, byte[]> namespaces, @Nullable S shape) {}
 
   /** The longest text for the full parser, whose syntax trees take 100 times its space. */
   static final int LENGTH_LIMIT = 4 << 20;
 
+  private static final int MAX_LOOKUP_COUNT = 2;
   private static final int HEAP_BYTES_PER_KEY_BYTE = 2000;
   private static final int MIN_KEY_BYTES = 256;
-  private static final long SKELETON_BYTES_PER_KEY_BYTE = 4;
   private static final long SHAPE_BYTES_PER_KEY_BYTE = 32;
 
   /** The syntax trees and the algebra. */
@@ -55,12 +64,15 @@ public final class ShapeCache<T extends RequestSyntax, S> {
 
   private final Grammar<T> grammar;
   private final Function<T, S> compiler;
-  private final AccountedCache<ByteKey, Skeleton> skeletons;
-  private final AccountedCache<ByteKey, S> shapes;
+  private final AccountedCache<ByteKey, Entry<S>> entries;
 
   private ShapeCache(NodeMemory memory, Grammar<T> grammar, Function<T, S> compiler) {
-    skeletons = createCache(memory, SKELETON_BYTES_PER_KEY_BYTE);
-    shapes = createCache(memory, SHAPE_BYTES_PER_KEY_BYTE);
+    entries =
+        new AccountedCache<>(
+            memory,
+            "request shapes",
+            memory.getHeapBytes() / HEAP_BYTES_PER_KEY_BYTE * SHAPE_BYTES_PER_KEY_BYTE,
+            (key, _) -> SHAPE_BYTES_PER_KEY_BYTE * Math.max(MIN_KEY_BYTES, key.getSizeInBytes()));
     this.grammar = grammar;
     this.compiler = compiler;
   }
@@ -107,15 +119,14 @@ public final class ShapeCache<T extends RequestSyntax, S> {
     if (match != null) {
       return match;
     }
-    ByteKey key = tokens.createKey(_ -> false, false);
-    S shape = shapes.findValue(key);
-    if (shape == null) {
-      shape =
-          compileShape(
-              parseRequest(text, baseIri, new ParameterLifter(), iriSize, deadline), deadline);
-      putEntry(shapes, key, shape, iriSize);
+    ByteKey key = tokens.createKey(_ -> false);
+    Entry<S> entry = entries.findValue(key);
+    if (entry == null) {
+      T syntax = parseRequest(text, baseIri, new ParameterLifter(), iriSize, deadline);
+      entry = new Entry<>(new BitSet(), Map.of(), compileShape(syntax, deadline));
+      putEntry(key, entry, iriSize);
     }
-    return new Match<>(shape, TermBatch.EMPTY);
+    return new Match<>(requireNonNull(entry.shape), TermBatch.EMPTY);
   }
 
   private static void reserveSyntaxMemory(int textLength, int tokenCount, MemoryAccount account) {
@@ -128,46 +139,42 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   /** Returns null if the request must be compiled with its constants in place. */
   private @Nullable Match<S> findLiftedShape(
       TokenizedRequest tokens, String baseIri, ParsedSize iriSize, Deadline deadline) {
-    ByteKey skeletonKey = tokens.createKey(_ -> true, true);
-    Skeleton skeleton = skeletons.findValue(skeletonKey);
-    if (skeleton == null) {
-      skeleton = analyzeSkeleton(tokens, baseIri, iriSize, deadline);
-      putEntry(skeletons, skeletonKey, skeleton, iriSize);
-    }
-    BitSet lifted = skeleton.liftedConstants;
-    TermBatch parameters = tokens.readConstants(lifted, skeleton.namespaces, iriSize);
-    if (parameters == null || lifted.isEmpty()) {
-      return null;
-    }
-    ByteKey key = tokens.createKey(lifted::get, false);
-    S shape = shapes.findValue(key);
-    if (shape == null) {
-      ParameterLifter lifter = new ParameterLifter();
-      T syntax =
-          liftMarkers(lifter, tokens.createMarkedText(lifted::get), baseIri, iriSize, deadline);
-      if (syntax == null || !lifter.getLiftedMarkers().equals(lifted) || lifter.hasMissedMarker()) {
-        return null;
+    BitSet marked = tokens.getLikelyParameters();
+    for (int attempt = 0; attempt < MAX_LOOKUP_COUNT && !marked.isEmpty(); attempt++) {
+      ByteKey key = tokens.createKey(marked::get);
+      Entry<S> entry = entries.findValue(key);
+      if (entry == null) {
+        entry = createEntry(tokens, marked, baseIri, iriSize, deadline);
+        putEntry(key, entry, iriSize);
       }
-      shape = compileShape(syntax, deadline);
-      putEntry(shapes, key, shape, iriSize);
+      if (entry.shape != null) {
+        TermBatch parameters = tokens.readConstants(marked, entry.namespaces, iriSize);
+        return parameters == null ? null : new Match<>(entry.shape, parameters);
+      }
+      marked = entry.liftedConstants;
     }
-    return new Match<>(shape, parameters);
+    return null;
   }
 
-  private Skeleton analyzeSkeleton(
-      TokenizedRequest tokens, String baseIri, ParsedSize iriSize, Deadline deadline) {
+  private Entry<S> createEntry(
+      TokenizedRequest tokens,
+      BitSet marked,
+      String baseIri,
+      ParsedSize iriSize,
+      Deadline deadline) {
     ParameterLifter lifter = new ParameterLifter();
-    T syntax = liftMarkers(lifter, tokens.createMarkedText(_ -> true), baseIri, iriSize, deadline);
-    Map<String, byte[]> namespaces = new HashMap<>();
+    T syntax =
+        liftMarkers(lifter, tokens.createMarkedText(marked::get), baseIri, iriSize, deadline);
     if (syntax == null) {
-      return new Skeleton(new BitSet(), namespaces);
+      return new Entry<>(new BitSet(), Map.of(), null);
     }
+    Map<String, byte[]> namespaces = new HashMap<>();
     syntax
         .prologue()
         .getPrefixMapping()
         .getNsPrefixMap()
         .forEach((prefix, iri) -> namespaces.put(prefix, iri.getBytes(StandardCharsets.UTF_8)));
-    BitSet lifted = lifter.getLiftedMarkers();
+    BitSet lifted = (BitSet) lifter.getLiftedMarkers().clone();
     // A class stays in the shape, because the best plan depends on it.
     lifter
         .getPredicatesByObject()
@@ -176,7 +183,12 @@ public final class ShapeCache<T extends RequestSyntax, S> {
             lifted.clear(object);
           }
         });
-    return new Skeleton(lifted, namespaces);
+    if (!lifted.equals(marked)) {
+      return new Entry<>(lifted, Map.of(), null);
+    }
+    return lifter.hasMissedMarker()
+        ? new Entry<>(new BitSet(), Map.of(), null)
+        : new Entry<>(lifted, namespaces, compileShape(syntax, deadline));
   }
 
   private static boolean isTypePredicate(
@@ -227,19 +239,9 @@ public final class ShapeCache<T extends RequestSyntax, S> {
   }
 
   /** An entry weighs as much as its text, so one with far longer IRIs is not cached. */
-  private static <V> void putEntry(
-      AccountedCache<ByteKey, V> cache, ByteKey key, V value, ParsedSize iriSize) {
+  private void putEntry(ByteKey key, Entry<S> entry, ParsedSize iriSize) {
     if (!iriSize.isFarAbove(key.getSizeInBytes())) {
-      cache.putValue(key, value);
+      entries.putValue(key, entry);
     }
-  }
-
-  private static <V> AccountedCache<ByteKey, V> createCache(
-      NodeMemory memory, long bytesPerKeyByte) {
-    return new AccountedCache<>(
-        memory,
-        "request shapes",
-        memory.getHeapBytes() / HEAP_BYTES_PER_KEY_BYTE * bytesPerKeyByte,
-        (key, _) -> bytesPerKeyByte * Math.max(MIN_KEY_BYTES, key.getSizeInBytes()));
   }
 }

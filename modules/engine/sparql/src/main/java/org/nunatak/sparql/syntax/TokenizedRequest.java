@@ -12,7 +12,7 @@ import org.nunatak.sparql.syntax.Lexer.Token;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 
-/** The text of a request, divided into constants and the skeleton around them. */
+/** The text of a request, divided into constants and the text around them. */
 final class TokenizedRequest {
   private static final int CONSTANT_LIMIT = 512;
 
@@ -30,6 +30,8 @@ final class TokenizedRequest {
   /** The start and end of each constant. */
   private final IntArrayList bounds = new IntArrayList(64);
 
+  private final BitSet likelyParameters = new BitSet();
+
   /** Whether the text has SERVICE, or a prologue that applies to only some of its constants. */
   private boolean needsConstants;
 
@@ -38,9 +40,9 @@ final class TokenizedRequest {
   TokenizedRequest(String text, String baseIri) {
     this.lexer = new Lexer(text);
     this.baseIri = baseIri;
-    // The grammar requires certain tokens after these keywords, so they belong to the skeleton.
+    // The grammar requires certain tokens after these keywords, so they belong to the shape.
     int requiredCount = 0;
-
+    StructuralConstants structuralConstants = new StructuralConstants();
     for (Token token = lexer.readToken(); token != Token.END; token = lexer.readToken()) {
       if (++tokenCount > TOKEN_LIMIT) {
         throw new StoreException(
@@ -48,6 +50,7 @@ final class TokenizedRequest {
             "the request exceeds the limit of %d tokens, which is one per KiB of heap"
                 .formatted(TOKEN_LIMIT));
       }
+      boolean isStructural = structuralConstants.addToken(lexer);
       if (requiredCount > 0) {
         requiredCount--;
       } else if (token == Token.WORD) {
@@ -55,6 +58,7 @@ final class TokenizedRequest {
         needsConstants |=
             lexer.isKeyword("service") || (lexer.isKeyword("prefix") && !bounds.isEmpty());
       } else if (isConstant(token)) {
+        likelyParameters.set(getConstantCount(), !isStructural);
         bounds.add(lexer.start);
         bounds.add(lexer.end);
       }
@@ -66,6 +70,11 @@ final class TokenizedRequest {
     return !lexer.isIrregular() && !needsConstants && getConstantCount() <= CONSTANT_LIMIT;
   }
 
+  /** Returns the constants that are not evidently predicates or classes. */
+  BitSet getLikelyParameters() {
+    return likelyParameters;
+  }
+
   int getTokenCount() {
     return tokenCount;
   }
@@ -75,10 +84,10 @@ final class TokenizedRequest {
   }
 
   /** Returns the base IRI and the text, with a placeholder for each constant in {@code lifted}. */
-  ByteKey createKey(IntPredicate lifted, boolean isSkeleton) {
+  ByteKey createKey(IntPredicate lifted) {
     byte[] base = baseIri.getBytes(StandardCharsets.UTF_8);
     TermBatchBuilder key = new TermBatchBuilder(0, base.length + lexer.text.length + 2);
-    key.appendBytes(base, 0, base.length).appendByte(isSkeleton ? SEPARATOR : IRI_PLACEHOLDER);
+    key.appendBytes(base, 0, base.length).appendByte(SEPARATOR);
     int copiedEnd = 0;
     for (int index = 0; index < getConstantCount(); index++) {
       if (lifted.test(index)) {

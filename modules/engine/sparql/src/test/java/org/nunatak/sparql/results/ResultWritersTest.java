@@ -59,7 +59,7 @@ class ResultWritersTest {
   @EnumSource(names = {"JSON", "XML", "TSV", "CSV"})
   void tablesRoundTripThroughJena(ResultFormat format) {
     writeColumns(
-        new ResultWriters(List.of("unbound", "ö")).createTableWriter(format, sink),
+        ResultWriters.createTableWriter(List.of("unbound", "ö"), format, sink),
         new long[objectIds.length],
         objectIds);
     List<Node> actual =
@@ -142,8 +142,7 @@ class ResultWritersTest {
     Arrays.fill(columns, LongStream.range(0, 100).toArray());
     List<Long> lastColumn = new ArrayList<>();
 
-    new ResultWriters(List.of())
-        .createTableWriter(ResultFormat.CSV, sink)
+    ResultWriters.createTableWriter(List.of(), ResultFormat.CSV, sink)
         .writeColumns(
             columns,
             100,

@@ -35,6 +35,10 @@ class ShapeCacheTest {
         "SELECT * { ?s :p ?o FILTER NOT EXISTS { ?o :q %s } }",
         "SELECT (SUM(IF(?o = %s, 1, 0)) AS ?n) { ?s :p ?o } GROUP BY (?s = 'x')",
         "SELECT * { ?s :p ?o OPTIONAL { ?s :q ?v FILTER(?v != %s) } } ORDER BY (?o = 2) LIMIT 5",
+        "SELECT * { VALUES ?s { %s } ?s a :C ; :p/:q|^:r [ :s ?o ] }",
+        "SELECT * { ?s :p ?o FILTER(?o = ?s || %s = ?o) }",
+        "SELECT * { ?s :p ?o FILTER(<http://www.w3.org/2001/XMLSchema#string>(%s)) }",
+        "SELECT * { ?s :p ?o , %s ; a :C , :D }",
         "CONSTRUCT WHERE { %s :p ?o }",
         "DESCRIBE %s"
       })
@@ -51,12 +55,28 @@ class ShapeCacheTest {
       strings = {
         "ASK { ?s %s ?o }",
         "ASK { ?s a %s }",
+        "ASK { :s a :C, %s }",
+        "ASK { :s <http://www.w3.org/1999/02/22-rdf-syntax-ns#type> %s }",
+        "ASK { :s !%s ?o }",
         "ASK { :s %s+ ?o }",
         "ASK FROM %s { :s ?p ?o }"
       })
   void keepsStructuralConstantsInShape(String template) {
     assertThat(findShape(template.formatted(":second")).shape())
         .isNotSameAs(findShape(template.formatted(":first")).shape());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "SELECT * { :s :p ?o ; :q 1, :o . ?o a :C } # {0, 3, 4}",
+        "SELECT * { VALUES ?s { :a :b } ?s :p/:q|:r [ :s :o ] } # {0, 1, 6}",
+        "SELECT * { FILTER(?o = :a || :b = ?o) ?s :p :o OPTIONAL { ?s rdf:type :C } } # {0, 1, 3}"
+      })
+  void recognizesParametersWithoutParsing(String text, String expectedIndexes) {
+    assertThat(new TokenizedRequest(text, BASE).getLikelyParameters().toString())
+        .isEqualTo(expectedIndexes);
   }
 
   @Test
