@@ -135,13 +135,14 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatRequests(StatusReport status) {
-    TextTable table = new TextTable("REQUEST", "NODE", "USER", "MILLIS", "TEXT");
+    TextTable table = new TextTable("REQUEST", "NODE", "USER", "MILLIS", "PROGRESS", "TEXT");
     for (StatusReport.RequestReport request : status.queries()) {
       table.addRow(
           request.id(),
           request.node(),
           request.user(),
           request.elapsedMillis(),
+          Objects.requireNonNullElse(request.progress(), "-"),
           Ascii.truncate(request.text(), TEXT_LENGTH_LIMIT, "..."));
     }
     return table.formatRows();

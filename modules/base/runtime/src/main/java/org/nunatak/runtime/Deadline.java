@@ -28,6 +28,8 @@ public final class Deadline {
   private volatile @Nullable String sheddingReason;
 
   private volatile @Nullable RequestAccount memory;
+  private volatile @Nullable String progress;
+
   private volatile Authorization authorization = Authorization.IRREVOCABLE;
 
   /** Guarded by this. */
@@ -200,6 +202,16 @@ public final class Deadline {
 
   public boolean isLongRequest() {
     return isLongRequest;
+  }
+
+  /** Sets the text with which the list of running requests says how far this one is. */
+  public void setProgress(String text) {
+    getRoot().progress = text;
+  }
+
+  /** Returns the last text of {@link #setProgress}, or null. */
+  public @Nullable String getProgress() {
+    return getRoot().progress;
   }
 
   public boolean hasPassed() {

@@ -1,13 +1,20 @@
 package org.nunatak.query;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.DeepStack;
 import org.nunatak.query.SearchReplanner.Alternative;
 import org.nunatak.query.algebra.Repeatability;
+import org.nunatak.query.distributed.FragmentReport;
 import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
+import org.nunatak.query.distributed.StageReport;
 import org.nunatak.query.distributed.StagedPlan;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
@@ -17,6 +24,7 @@ import org.nunatak.query.execution.RerunnableResult;
 import org.nunatak.query.execution.RowBuffer;
 import org.nunatak.query.execution.RowWindow;
 import org.nunatak.query.execution.ServiceCallLog;
+import org.nunatak.query.execution.Step;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.planner.Plan;
 import org.nunatak.query.planner.PlanCache;
@@ -24,6 +32,7 @@ import org.nunatak.query.schedule.QueryScheduler;
 import org.nunatak.query.schedule.RunningQuery;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.SlotSet;
+import org.nunatak.runtime.StoreException;
 
 /**
  * One run of a plan for a request: first its stages on the cluster, then the rest on this node. A
@@ -84,7 +93,7 @@ final class PlanRun {
   /** The rows that a query with a SERVICE has streamed. They are released with {@code memory}. */
   private @Nullable RowBuffer streamedRows;
 
-  private StageCoordinator.StagedRun stagedRun = StageCoordinator.StagedRun.NONE;
+  private final List<FragmentReport> fragmentReports = new ArrayList<>(0);
 
   PlanRun(
       StageCoordinator coordinator,
@@ -161,13 +170,23 @@ final class PlanRun {
             planned.algebra(), planned.query(), alternative.plan(), planned.bindings());
   }
 
-  /** Runs the plan and returns its text with the measurements. */
+  /** Runs the plan and returns its text with the measurements, also if the deadline passes. */
   String analyzePlan(ResultSink sink) {
     profile = new Profile();
-    runPlan(sink);
-    return new PlanFormatter(
-            planned.query().symbols(), planned.bindings(), profile, stagedRun.reports())
-        .formatPlan(planned.plan(), stagedRun.fragments());
+    String timeoutNote = "";
+    try {
+      runPlan(sink);
+    } catch (StoreException failure) {
+      if (failure.getCode() != StoreException.Code.TIMEOUT || !running.getDeadline().hasPassed()) {
+        throw failure;
+      }
+      timeoutNote = "Incomplete: %s\n".formatted(failure.getMessage());
+    }
+    Map<Step, StageReport> reports = new HashMap<>();
+    fragmentReports.forEach(report -> reports.putAll(report.reportsByExchange()));
+    return timeoutNote
+        + new PlanFormatter(planned.query().symbols(), planned.bindings(), profile, reports)
+            .formatPlan(planned.plan(), Lists.transform(fragmentReports, FragmentReport::fragment));
   }
 
   private void runOnce(ResultSink sink, boolean mayAddStages) {
@@ -192,8 +211,8 @@ final class PlanRun {
     StagedPlan stages = coordinator.planStages(planned);
     if (!stages.fragments().isEmpty()) {
       running.markLong();
-      stagedRun =
-          coordinator.runFragments(planned, stages, request.beginUnobservedRead(), execution);
+      coordinator.runFragments(
+          planned, stages, request.beginUnobservedRead(), execution, fragmentReports);
     } else if (mayAddStages) {
       long localRowCount =
           coordinator.hasCopyHolders() ? COPIED_OVERRUN_ROW_COUNT : LOCAL_OVERRUN_ROW_COUNT;

@@ -347,6 +347,42 @@ class DistributedQueryTest {
   }
 
   @Test
+  void analyzedQueryShowsItsProgressAndReturnsItsProfileAfterATimeout() {
+    Deadline deadline = cluster.startRequest(Duration.ofSeconds(3));
+    PreparedQuery query = cluster.prepareQuery(JOIN);
+    cluster.setTaskListener((_, taskDeadline) -> {
+      while (!taskDeadline.isCancelled()) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+      }
+    });
+
+    String plan =
+        cluster.runRequest(
+            deadline,
+            QueryDataset.STORED,
+            List.of(),
+            request -> cluster.getEngine().analyzeQuery(query, request));
+
+    assertThat(plan)
+        .startsWith("Incomplete: the request exceeded its timeout of 3000 ms")
+        .containsPattern("pieces 0 of [1-9]")
+        .contains("<http://example.org/livesIn>", "Gather");
+    assertThat(deadline.getProgress()).matches("stages 0/\\d+, pieces 0/\\d+");
+    cluster.waitUntilMemoryIsReleased();
+  }
+
+  /** The branches of a union defer their work to other threads. */
+  @Test
+  void analyzedTimesAreNotNegative() {
+    String text =
+        "SELECT DISTINCT ?a ?d { { ?a :knows ?b } UNION { ?a :livesIn ?b } ?b :knows/:knows ?d }";
+    for (DistributionMode mode : List.of(DistributionMode.ALWAYS, DistributionMode.NEVER)) {
+      coordinator.setMode(mode);
+      assertThat(cluster.analyzeQuery(text)).contains("Union").doesNotContain("time -");
+    }
+  }
+
+  @Test
   void cancellationReachesEveryTask() {
     Deadline deadline = new Deadline(EngineCluster.TIMEOUT);
     CountDownLatch cancelledTasks = new CountDownLatch(1);

@@ -105,7 +105,8 @@ public final class RunningRequests {
                 request.exchange.getPrincipal().name(),
                 request.exchange.getOperation(),
                 request.exchange.getElapsedNanos() / 1_000_000,
-                abbreviateText(request.exchange.getDescription())))
+                abbreviateText(request.exchange.getDescription()),
+                request.deadline.getProgress()))
         .sorted(Comparator.comparingLong(RequestReport::elapsedMillis).reversed())
         .filter(createUserLimit(RequestReport::user))
         .toList();

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Since;
 
 /**
  * The JSON of {@code /status}. Node IDs are strings, because they exceed the precision of a JSON
@@ -113,9 +114,16 @@ public record StatusReport(
    * One running query or update.
    *
    * @param text its beginning; empty unless the reader sent it or is an administrator
+   * @param progress how far the stages of a query are; null if it has none or its text is hidden
    */
   public record RequestReport(
-      String id, String node, String user, String operation, long elapsedMillis, String text) {}
+      String id,
+      String node,
+      String user,
+      String operation,
+      long elapsedMillis,
+      String text,
+      @Since(value = 6, ignorable = true) @Nullable String progress) {}
 
   /**
    * What the requests of one user hold, summed over the nodes.

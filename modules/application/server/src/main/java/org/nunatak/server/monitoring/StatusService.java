@@ -316,6 +316,12 @@ public final class StatusService {
     return reader.canManageRequestsOf(request.user())
         ? request
         : new RequestReport(
-            request.id(), request.node(), "", request.operation(), request.elapsedMillis(), "");
+            request.id(),
+            request.node(),
+            "",
+            request.operation(),
+            request.elapsedMillis(),
+            "",
+            null);
   }
 }

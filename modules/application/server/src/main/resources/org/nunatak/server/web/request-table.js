@@ -77,7 +77,10 @@ function setEnded(row, hasEnded) {
 export function showRequests(requests) {
   if (!panel.matches(":hover, :has(:focus-visible)")) unpinLayout();
   for (const request of requests.filter(({ id }, index) => index < ROW_LIMIT || rowsById.has(id))) {
-    (rowsById.get(request.id) ?? addRow(request)).elapsed.textContent = formatSeconds(request.elapsedMillis);
+    const { elapsed } = rowsById.get(request.id) ?? addRow(request);
+    elapsed.textContent = formatSeconds(request.elapsedMillis);
+    // A text of varying length in the cell would move the rows.
+    elapsed.title = request.progress ?? "";
   }
   showMessage("#request-limit", requests.length > ROW_LIMIT ? "only the longest-running ones" : "");
   const runningIds = new Set(requests.map((request) => request.id));

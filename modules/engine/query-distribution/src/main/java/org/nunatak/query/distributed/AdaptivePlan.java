@@ -66,7 +66,7 @@ final class AdaptivePlan implements AttemptRun.StageSupplier {
   }
 
   @Override
-  public Fragment getFinishedFragment(FragmentAttempt attempt) {
+  public Fragment getFragment(FragmentAttempt attempt) {
     return fragment;
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Futures;
@@ -32,9 +33,11 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
     /** Sets or replaces the stages. It may read samples, and then fails like a task. */
     void updateStages(FragmentAttempt attempt);
 
-    /** Returns the fragment whose rows the finished {@code attempt} has gathered. */
-    Fragment getFinishedFragment(FragmentAttempt attempt);
+    /** Returns the fragment that {@code attempt} is running, or whose rows it has gathered. */
+    Fragment getFragment(FragmentAttempt attempt);
   }
+
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Transport transport;
   private final Participants participants;
@@ -50,6 +53,7 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
   private long reservedInlineBytes;
   private @Nullable PageFetcher pages;
   private boolean hasReturnedRows;
+  private long progressNanos = System.nanoTime();
 
   /**
    * Creates a run that starts with the first call of {@link #advanceAttempt}.
@@ -91,6 +95,7 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
     }
     stageSupplier.updateStages(stages);
     stages.advanceStages();
+    publishProgress();
     if (pages != null && !stages.isFinished()) {
       pages = null;
       rows.close();
@@ -121,18 +126,38 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
       return null;
     }
     completionHandler.accept(stages.getStages());
-    Fragment fragment = stageSupplier.getFinishedFragment(stages);
+    hasReturnedRows = true;
+    if (execution.getTerms().getDeadline().getProgress() != null) {
+      execution.getTerms().getDeadline().setProgress(stages.describeProgress());
+    }
+    return new FragmentRunner.Result(reportStages(), rows);
+  }
+
+  /** Adds the finished pieces to the profile, and returns their measurements. Call it once. */
+  FragmentReport reportStages() {
+    Fragment fragment = stageSupplier.getFragment(stages);
     Map<Step, StageReport> reports = new HashMap<>();
     // The one task of a delegate stands for the last stage.
     Streams.forEachPair(
         fragment.stages().reversed().stream(),
         stages.getStages().reversed().stream(),
         (stage, run) -> {
-          reports.put(stage.output(), run.createReport(participants::getPeer));
-          addStepTotals(stage, run);
+          if (run.isStarted()) {
+            reports.put(stage.output(), run.createReport(participants::getPeer));
+            addStepTotals(stage, run);
+          }
         });
-    hasReturnedRows = true;
-    return new FragmentRunner.Result(fragment, rows, reports);
+    return new FragmentReport(fragment, reports);
+  }
+
+  private void publishProgress() {
+    // The stages derive from the statistics of all graphs.
+    if (!execution.getBindings().readableGraphs().includesAll()
+        || System.nanoTime() - progressNanos < PROGRESS_INTERVAL_NANOS) {
+      return;
+    }
+    progressNanos = System.nanoTime();
+    execution.getTerms().getDeadline().setProgress(stages.describeProgress());
   }
 
   private void addStepTotals(Stage stage, StageRun run) {

@@ -3,7 +3,6 @@ package org.nunatak.query.distributed;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.stage.StagePlanner;
 
@@ -21,8 +20,17 @@ record DelegatedPlan(StagePlanner planner, int pipelineIndex, int delegate)
   }
 
   @Override
-  public Fragment getFinishedFragment(FragmentAttempt attempt) {
-    TaskResult result = attempt.getStages().getLast().streamResults().findFirst().orElseThrow();
-    return requireNonNull(result.delegatedFragment()).deriveFragment(planner);
+  public Fragment getFragment(FragmentAttempt attempt) {
+    return attempt.isFinished()
+        ? requireNonNull(
+                attempt
+                    .getStages()
+                    .getLast()
+                    .streamResults()
+                    .findFirst()
+                    .orElseThrow()
+                    .delegatedFragment())
+            .deriveFragment(planner)
+        : planner.getFragment(pipelineIndex);
   }
 }

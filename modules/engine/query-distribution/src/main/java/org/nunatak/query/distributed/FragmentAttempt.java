@@ -230,6 +230,25 @@ final class FragmentAttempt {
     participants.checkNodes(requiredNodes, this::replaceNode);
   }
 
+  /** Returns the finished stages, and the finished pieces of the running ones, as text. */
+  String describeProgress() {
+    List<StageTasks> running =
+        stages.stream()
+            .filter(run -> run.isStarted() && !run.isFinished())
+            .map(StageRun::getTasks)
+            .toList();
+    String text =
+        "stages %d/%d"
+            .formatted(stages.stream().filter(StageRun::isFinished).count(), stages.size());
+    return running.isEmpty()
+        ? text
+        : "%s, pieces %d/%d"
+            .formatted(
+                text,
+                running.stream().mapToInt(StageTasks::getFinishedPieceCount).sum(),
+                running.stream().mapToInt(StageTasks::getPieceCount).sum());
+  }
+
   /** Returns the size of the rows that have arrived in replies, which the attempt retains. */
   long getInlineBytes() {
     return inlineBytes;

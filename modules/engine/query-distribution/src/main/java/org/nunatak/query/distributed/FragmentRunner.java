@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nunatak.gateway.Gateway;
@@ -60,8 +61,8 @@ final class FragmentRunner {
   /** A fragment for fewer nodes gets random ones, so that concurrent runs of it spread out. */
   private static final int MIN_FIXED_NODE_COUNT = 12;
 
-  /** The rows of a fragment, and a report for each exchange that this node coordinated. */
-  record Result(Fragment fragment, BlockBuffer rows, Map<Step, StageReport> reports) {}
+  /** The gathered rows of a fragment. */
+  record Result(FragmentReport report, BlockBuffer rows) {}
 
   private final Gateway gateway;
 
@@ -113,9 +114,14 @@ final class FragmentRunner {
    * Runs the fragment of {@code context}, or throws the failure of the last attempt.
    *
    * @param memory the account of the returned rows
+   * @param timeoutListener gets what the oldest open attempt has finished when the deadline passes
    */
   Result runFragment(
-      StagedPlan plan, SessionContext context, Execution execution, QueryMemory memory) {
+      StagedPlan plan,
+      SessionContext context,
+      Execution execution,
+      QueryMemory memory,
+      Consumer<FragmentReport> timeoutListener) {
     if (context.isDelegated()) {
       waitForWorkers(plan, execution.getTerms().getDeadline());
     }
@@ -132,7 +138,8 @@ final class FragmentRunner {
           }
           excludedNodes.addAll(run.findFailedNodes());
           return true;
-        });
+        },
+        run -> timeoutListener.accept(run.reportStages()));
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Deadline;
@@ -42,11 +43,13 @@ final class HedgedAttempts {
    * @param attemptFactory throws a {@link StoreException} if too few nodes answer
    * @param failureHandler is called before a failed attempt is closed, and returns whether further
    *     attempts may start
+   * @param timeoutListener is called with the oldest open attempt if the deadline passes
    */
   static <R, A extends Attempt<R>> R runAttempts(
       Deadline deadline,
       Supplier<A> attemptFactory,
-      BiPredicate<A, StoreException> failureHandler) {
+      BiPredicate<A, StoreException> failureHandler,
+      Consumer<A> timeoutListener) {
     // Oldest first. All but the last are stalled.
     List<A> attempts = new ArrayList<>(List.of(attemptFactory.get()));
     boolean mayStart = true;
@@ -78,6 +81,11 @@ final class HedgedAttempts {
           tryStartHedge(attemptFactory).ifPresent(attempts::add);
         }
       }
+    } catch (StoreException failure) {
+      if (deadline.hasPassed() && !attempts.isEmpty()) {
+        timeoutListener.accept(attempts.getFirst());
+      }
+      throw failure;
     } finally {
       closeAttempts(attempts);
     }

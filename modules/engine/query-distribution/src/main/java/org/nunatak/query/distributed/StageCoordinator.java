@@ -3,7 +3,6 @@ package org.nunatak.query.distributed;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,11 +52,6 @@ public final class StageCoordinator {
   private enum ObservedSize {
     SMALL,
     OVERRUN
-  }
-
-  /** The fragments that ran on the cluster, and a report for each of their exchanges. */
-  public record StagedRun(List<Fragment> fragments, Map<Step, StageReport> reports) {
-    public static final StagedRun NONE = new StagedRun(List.of(), Map.of());
   }
 
   private final Gateway gateway;
@@ -277,12 +271,19 @@ public final class StageCoordinator {
    * Runs the fragments {@code plan} of {@code planned} and makes {@code execution} continue from
    * their rows. If one fails on read copies, all run on the owners. A fragment that fails there too
    * runs as it would without stages.
+   *
+   * @param reports receives the finished fragments, and after a timeout also the running one
    */
-  public StagedRun runFragments(
-      PlannedQuery planned, StagedPlan plan, long snapshot, Execution execution) {
+  public void runFragments(
+      PlannedQuery planned,
+      StagedPlan plan,
+      long snapshot,
+      Execution execution,
+      List<FragmentReport> reports) {
+    reports.clear();
     List<Fragment> finished = new ArrayList<>();
     List<BlockBuffer> finishedRows = new ArrayList<>();
-    Map<Step, StageReport> reports = new HashMap<>();
+
     for (int index : plan.pipelineIndexes()) {
       // After a wrong estimate, a fragment can include a join that was left to the coordinator.
       Step firstStep = plan.getPlanner().getFragment(index).replacedStep();
@@ -294,18 +295,19 @@ public final class StageCoordinator {
       SessionContext context = createContext(plan, index, snapshot, execution);
       FragmentRunner.Result result;
       try {
-        result = runner.runFragment(plan, context, execution, execution.getMemory());
+        result = runner.runFragment(plan, context, execution, execution.getMemory(), reports::add);
       } catch (StoreException _) {
         execution.getTerms().getDeadline().checkActive();
         if (plan.shape().isFullyReplicated() && !runner.isFullyReplicated()) {
           finishedRows.forEach(BlockBuffer::close);
           StagedPlan onOwners = getStagedPlan(planned, plan.shape().basis(), false);
-          return runFragments(planned, onOwners, snapshot, execution);
+          runFragments(planned, onOwners, snapshot, execution, reports);
+          return;
         }
         failedFragmentCount.increment();
         continue;
       }
-      Fragment fragment = result.fragment();
+      Fragment fragment = result.report().fragment();
       BlockBuffer rows = result.rows();
       StageInput input =
           new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromPartitions(0));
@@ -316,10 +318,10 @@ public final class StageCoordinator {
       }
       finished.add(fragment);
       finishedRows.add(rows);
-      reports.putAll(result.reports());
+      reports.add(result.report());
     }
     if (!reports.isEmpty()
-        && reports.values().stream().mapToLong(StageReport::countProcessedRows).sum()
+        && reports.stream().mapToLong(FragmentReport::countProcessedRows).sum()
             < MIN_STAGED_ROW_COUNT
         && !runner.isFullyReplicated()) {
       sizesByPlan.put(planned.plan(), ObservedSize.SMALL);
@@ -327,7 +329,6 @@ public final class StageCoordinator {
     Map<Step, Pipeline> substitutes =
         finished.stream().collect(Collectors.toMap(Fragment::replacedStep, Fragment::remainder));
     execution.setPlanPart(new PlanPart(substitutes, Map.of(), Map.of(), Set.of(), false));
-    return new StagedRun(finished, reports);
   }
 
   /** Each attempt sets its own session ID. */

@@ -178,14 +178,14 @@ final class StageSession implements SessionTable.Session {
         services
             .coordinator()
             .getRunner()
-            .runFragment(plan, request.context(), execution, outputMemory);
+            .runFragment(plan, request.context(), execution, outputMemory, _ -> {});
     return publishOutput(
         request,
         result.rows(),
         Buffers.NO_LONGS,
         query,
-        result.reports().values().stream().mapToLong(StageReport::countProcessedRows).sum(),
-        FragmentId.fromFragment(result.fragment()));
+        result.report().countProcessedRows(),
+        FragmentId.fromFragment(result.report().fragment()));
   }
 
   private TaskResult publishOutcome(

@@ -130,11 +130,7 @@ public final class ExchangeStep extends Step {
       int runRowCount =
           (int) Math.ceilDiv(threadRowCount, Math.ceilDiv(threadRowCount + 1, MAX_RUN_ROW_COUNT));
       for (int i = 0; i < threadCount; i++) {
-        driver.deferWork(
-            ExchangeStep.this,
-            entryIndex,
-            Receiver.class,
-            receiver -> receiver.pushRuns(runRowCount));
+        driver.deferWork(entryIndex, Receiver.class, receiver -> receiver.pushRuns(runRowCount));
       }
       return true;
     }

@@ -97,6 +97,7 @@ class HedgedAttemptsTest {
           startedAttempts.add(new ScriptedAttempt(index, words.get(index)));
           return startedAttempts.getLast();
         },
-        (_, _) -> ++failureCount < 2);
+        (_, _) -> ++failureCount < 2,
+        _ -> {});
   }
 }

@@ -24,6 +24,11 @@ public final class PipelineDriver {
   /** Each part of a batch makes its own calls, so a task on remote data must be larger. */
   private static final double REMOTE_TASK_FACTOR = 16;
 
+  /**
+   * An operator at which deferred work continues, and the counters of the steps that contain it.
+   */
+  private record EntryPoint(Object operator, List<Profile.Counters> counters) {}
+
   private final Worker worker;
   private final int firstBatchRowCount;
   private final MemoryAccount batchAccount;
@@ -31,7 +36,11 @@ public final class PipelineDriver {
   /** Null in a nested pipeline, whose caller needs all output before the push returns. */
   private final @Nullable PipelineRun run;
 
-  private final List<Object> entryPoints = new ArrayList<>();
+  private final List<EntryPoint> entryPoints = new ArrayList<>();
+
+  /** In a profiled query, the counters of the steps whose operators are being created. */
+  private final List<Profile.Counters> enclosingCounters = new ArrayList<>(0);
+
   private final List<Runnable> seedEndActions = new ArrayList<>();
 
   private @Nullable LongPredicate isRowDecided;
@@ -80,7 +89,9 @@ public final class PipelineDriver {
         operator = step.createOperator(this, link);
       } else {
         Profile.Counters counters = profile.getCounters(step);
+        enclosingCounters.add(counters);
         operator = counters.measureInput(step.createOperator(this, counters.measureOutput(link)));
+        enclosingCounters.removeLast();
       }
     }
     return operator;
@@ -170,20 +181,21 @@ public final class PipelineDriver {
   /** Registers an operator at which deferred work can continue, and returns its index. */
   public int addEntryPoint(Object operator) {
     if (run != null) {
-      entryPoints.add(operator);
+      entryPoints.add(new EntryPoint(operator, List.copyOf(enclosingCounters)));
     }
     return entryPoints.size() - 1;
   }
 
-  /** Queues {@code action} of {@code step} for the entry point {@code index} of any driver. */
-  public <T> void deferWork(@Nullable Step step, int index, Class<T> type, Predicate<T> action) {
-    Profile profile = getExecution().getProfile();
+  /** Queues {@code action} for the entry point {@code index} of any driver. */
+  public <T> void deferWork(int index, Class<T> type, Predicate<T> action) {
     requireNonNull(run)
         .submitTask(driver -> {
-          T operator = type.cast(driver.entryPoints.get(index));
-          return (profile == null || step == null)
+          EntryPoint entry = driver.entryPoints.get(index);
+          T operator = type.cast(entry.operator);
+          // Each enclosing step subtracts the time of the steps after it, so it must add the whole.
+          return entry.counters.isEmpty()
               ? action.test(operator)
-              : profile.getCounters(step).measureTime(() -> action.test(operator), 1);
+              : Profile.measureTime(entry.counters, () -> action.test(operator), 1);
         });
   }
 
@@ -226,7 +238,7 @@ public final class PipelineDriver {
             batch.copyRange(
                 batch.getRowCount() * part / partCount,
                 batch.getRowCount() * (part + 1) / partCount);
-        deferWork(null, index, Link.class, link -> link.next.pushBatch(copy));
+        deferWork(index, Link.class, link -> link.next.pushBatch(copy));
       }
     }
   }

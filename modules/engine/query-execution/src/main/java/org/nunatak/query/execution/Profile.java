@@ -1,5 +1,6 @@
 package org.nunatak.query.execution;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,21 +29,25 @@ public final class Profile {
     }
 
     Operator measureInput(Operator operator) {
-      return batch -> measureTime(() -> operator.pushBatch(batch), 1);
+      return batch -> measureTime(List.of(this), () -> operator.pushBatch(batch), 1);
     }
 
     Operator measureOutput(Operator next) {
       return batch -> {
         outputRowCount.add(batch.getRowCount());
-        return measureTime(() -> next.pushBatch(batch), -1);
+        return measureTime(List.of(this), () -> next.pushBatch(batch), -1);
       };
     }
+  }
 
-    boolean measureTime(BooleanSupplier action, int sign) {
-      long startNanos = System.nanoTime();
-      boolean result = action.getAsBoolean();
-      nanos.add(sign * (System.nanoTime() - startNanos));
-      return result;
+  /** Adds the time of {@code action}, multiplied by {@code sign}, to each of {@code counters}. */
+  static boolean measureTime(List<Counters> counters, BooleanSupplier action, int sign) {
+    long startNanos = System.nanoTime();
+    try {
+      return action.getAsBoolean();
+    } finally {
+      long nanos = sign * (System.nanoTime() - startNanos);
+      counters.forEach(stepCounters -> stepCounters.nanos.add(nanos));
     }
   }
 

@@ -385,7 +385,6 @@ public final class LookupStep extends Step {
       for (List<KeyInterval> morsel :
           cutoff != null && cutoff.isDescending() ? morsels.reversed() : morsels) {
         driver.deferWork(
-            LookupStep.this,
             entryIndex,
             LookupOperator.class,
             operator -> {
