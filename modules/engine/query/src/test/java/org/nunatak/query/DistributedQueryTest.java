@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.expression.ArgumentGroups;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
@@ -218,6 +220,19 @@ class DistributedQueryTest {
     assertThat(cluster.selectRows(text, QueryDataset.STORED))
         .isNotEmpty()
         .allMatch(row -> row.getLast().getLiteralValue().equals(1));
+  }
+
+  /** One of the two keys has few values, whichever comes first. */
+  @ParameterizedTest
+  @ValueSource(strings = {"?a :type ?t . ?b :knows ?c", "?b :knows ?c . ?a :type ?t"})
+  void groupsAreNotDividedByAKeyWithFewValues(String pattern) {
+    coordinator.setMode(DistributionMode.AUTO);
+
+    assertThat(
+            explainQuery(
+                "SELECT ?t ?c (COUNT(DISTINCT ?b) AS ?n) { %s . ?d :type ?t ; :knows ?e FILTER (?e != ?c) } GROUP BY ?t ?c"
+                    .formatted(pattern)))
+        .containsSubsequence("Exchange by hash of ?c", "Gather");
   }
 
   @Test

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
@@ -18,6 +17,7 @@ import org.nunatak.query.planner.PlanCache;
 import org.nunatak.query.planner.PlanInputs;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.stage.ClusterShape;
+import org.nunatak.query.stage.SlotStatistics;
 import org.nunatak.query.stage.StagePlanner;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
@@ -92,7 +92,7 @@ record PlanDescription(
             .replayPlan(inputs, deadline);
     checkEqualPlans(computeFingerprint(query) == fingerprint);
     return new StagedPlan(
-        new StagePlanner(query, plan, shape, Map.of()),
+        new StagePlanner(query, plan, shape, SlotStatistics.NONE),
         List.of(),
         query.symbols().getSlotCount(),
         plan.batchRowLimit(),

@@ -20,6 +20,7 @@ import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.execution.ScanKeys;
+import org.nunatak.query.stage.StageEstimate;
 import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
@@ -31,8 +32,7 @@ import org.nunatak.storage.key.KeyInterval;
  * for later queries, which saves a round trip. Thread-safe.
  */
 final class ScanSamples {
-  /** Cuts between these give each replica of a group its share within about 10%. */
-  private static final int RANGE_KEYS_PER_NODE = 24;
+  private static final int RANGE_KEYS_PER_NODE = StageEstimate.MAX_PIECES_PER_NODE;
 
   private static final int GAPS_PER_MARGIN = 3;
 

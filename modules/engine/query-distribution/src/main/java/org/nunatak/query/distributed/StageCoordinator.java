@@ -246,7 +246,7 @@ public final class StageCoordinator {
               query,
               plan,
               shape,
-              SubjectOwners.countOwnersBySlot(
+              SlotSampler.sampleSlots(
                   planned, shape, gateway.getClusterState().getRangeMap(), samples));
       List<Integer> pipelineIndexes = planner.selectPipelines();
       PlanDescription description =

@@ -65,6 +65,9 @@ final class StagePlacer {
   /** A stage with more partitions would send blocks of too few rows to each. */
   private static final int MAX_PIECE_COUNT = 1024;
 
+  /** Less work than this share of a piece does not justify a further one for each owner. */
+  private static final double MAX_EXCESS_PIECE_SHARE = 0.3;
+
   /**
    * The partitions of a stage, without their keys. Its scans and all its divided inputs share them.
    */
@@ -381,7 +384,9 @@ final class StagePlacer {
     double pieceCount = share * Math.min(MAX_PIECE_COUNT, stage.estimate().pieceCount());
     return owners.cardinality()
         * Math.clamp(
-            Math.round(pieceCount / owners.cardinality()), 1, StageEstimate.MAX_PIECES_PER_NODE);
+            (long) Math.ceil(pieceCount / owners.cardinality() - MAX_EXCESS_PIECE_SHARE),
+            1,
+            StageEstimate.MAX_PIECES_PER_NODE);
   }
 
   private static long[] listValues(NavigableMap<Key, ?> intervalsByValue) {

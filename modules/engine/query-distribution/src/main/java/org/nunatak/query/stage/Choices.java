@@ -35,7 +35,11 @@ final class Choices {
 
   /** Records a decision whose reasons the cost model lacks, so that no search changes it. */
   boolean chooseByRule(boolean isPreferred) {
-    return chooseOption(isPreferred ? 1 : 0, 0) == 1;
+    return chooseByRule(isPreferred ? 1 : 0) == 1;
+  }
+
+  int chooseByRule(int preferredOption) {
+    return chooseOption(preferredOption, 0);
   }
 
   List<Integer> getOptions() {

@@ -155,6 +155,7 @@ final class FragmentPass {
     return new StageBuilder(
         traits,
         costs,
+        choices,
         measuredRowCounts,
         stages,
         stepSequence.positions().isEmpty()

@@ -2,7 +2,6 @@ package org.nunatak.query.stage;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
@@ -17,13 +16,9 @@ import org.nunatak.query.operator.LookupStep;
  *
  * @param hashNodeCount the nodes over which a hash exchange spreads rows
  * @param heapByteLimit the memory of one task
- * @param ownerCountsBySlot the measured nodes that store the values of a variable as subjects
  */
 record JoinCosts(
-    ClusterShape shape,
-    int hashNodeCount,
-    long heapByteLimit,
-    Map<Integer, Double> ownerCountsBySlot) {
+    ClusterShape shape, int hashNodeCount, long heapByteLimit, SlotStatistics statistics) {
   /** Two round trips, during which four cores are idle. */
   static final double STAGE_COST = 15e6;
 
@@ -54,6 +49,12 @@ record JoinCosts(
   private static final double TASK_COST = 2e6;
 
   private static final double MAX_PIECE_OVERHEAD = 0.2;
+
+  /** With this many, the last piece delays a stage by about a tenth. */
+  private static final double BALANCING_PIECES_PER_NODE = 12;
+
+  /** The heap of a row, doubled because pieces differ in size. */
+  private static final double DIVIDED_TABLE_BYTES_PER_ROW = 2 * 64;
 
   private static final double MAX_INLINE_VALUE_COUNT = 300_000;
 
@@ -129,7 +130,7 @@ record JoinCosts(
     if (shape.isFullyReplicated()) {
       return hashNodeCount;
     }
-    Double measuredCount = ownerCountsBySlot.get(slot);
+    Double measuredCount = statistics.ownerCountsBySlot().get(slot);
     if (measuredCount != null) {
       return Math.max(countReplicas(0), measuredCount);
     }
@@ -213,7 +214,15 @@ record JoinCosts(
                 .mapToDouble(PulledInput::senderCount)
                 .sum();
     double fixedNanos = TASK_COST + CALL_COST * callCount + pieceNanos;
-    return Math.max(1, MAX_PIECE_OVERHEAD * nodeCount * work.estimateTime(nodeCount) / fixedNanos);
+    return Math.clamp(
+        MAX_PIECE_OVERHEAD * nodeCount * work.estimateTime(nodeCount) / fixedNanos,
+        1,
+        BALANCING_PIECES_PER_NODE * nodeCount);
+  }
+
+  /** Returns the pieces among which tables of {@code rowCount} rows need not spill. */
+  double countPiecesForMemory(double rowCount) {
+    return rowCount * DIVIDED_TABLE_BYTES_PER_ROW / heapByteLimit;
   }
 
   /** Returns the work of creating, sending and merging {@code rowCount} partial results. */

@@ -132,7 +132,7 @@ final class JoinPlacer {
     spreadPathSources(builder, step);
     SlotSet stateKeys = Steps.findStateKeys(step);
     if (stateKeys != null && !builder.isPartitionedBy(stateKeys.toArray())) {
-      int slot = builder.findRoutingSlot(stateKeys.toArray());
+      int slot = builder.chooseRoutingSlot(stateKeys.toArray());
       moveRows(builder, slot < 0 ? new Exchange.Gather() : new Exchange.ByHash(slot));
     }
     if (stateKeys != null) {
@@ -183,7 +183,7 @@ final class JoinPlacer {
 
   /** A search can reach the whole graph from each of a few rows, which one node may have. */
   private void spreadPathSources(StageBuilder builder, Step step) {
-    int slot = builder.findRoutingSlot(Steps.findPathEndSlots(step).toArray());
+    int slot = builder.chooseRoutingSlot(Steps.findPathEndSlots(step).toArray());
     if (slot < 0 || builder.findPartitioning() instanceof Exchange.ByHash) {
       return;
     }
@@ -437,12 +437,7 @@ final class JoinPlacer {
     int[] sharedSlots = join.getSharedSlots().toArray();
     for (int slot : sharedSlots) {
       if (site.isSlotVisible(slot) && builder.canProbeBy(slot) && table.canRouteBy(slot)) {
-        // Objects are often skewed, so a subject among several keys spreads the rows better.
-        double skewFactor =
-            Arrays.stream(sharedSlots)
-                    .anyMatch(other -> other != slot && table.startsWithSubject(other))
-                ? SKEW_FACTOR
-                : 1;
+        double skewFactor = estimateSkew(table, sharedSlots, slot);
         for (Exchange exchange : listPartitionings(builder, table, slot)) {
           double newNodeCount =
               costs.countNodes(
@@ -462,6 +457,21 @@ final class JoinPlacer {
       }
     }
     return methods;
+  }
+
+  /**
+   * Returns how much longer a join takes if it is divided by {@code slot} and not by its best key.
+   */
+  private double estimateSkew(StageBuilder table, int[] keySlots, int slot) {
+    IntToDoubleFunction countNodes =
+        key -> Math.min(shape.nodeCount(), costs.statistics().getValueCount(key));
+    // Objects are often skewed, so a subject among several keys spreads the rows better.
+    boolean hasSubjectKey =
+        Arrays.stream(keySlots).anyMatch(other -> other != slot && table.startsWithSubject(other));
+    return Math.max(
+        hasSubjectKey ? SKEW_FACTOR : 1,
+        Arrays.stream(keySlots).mapToDouble(countNodes).max().orElseThrow()
+            / countNodes.applyAsDouble(slot));
   }
 
   /** Only a side that stays on its owners tells how many nodes {@code exchange} reaches. */
@@ -585,7 +595,7 @@ final class JoinPlacer {
 
   /** A table on few nodes is first spread over more, which then share the sending of its copies. */
   private double estimateSpreadBroadcast(StageBuilder table, double receiverCount) {
-    if (table.findRoutingSlot(table.getOutputSlots()) < 0) {
+    if (!table.canRouteByAny(table.getOutputSlots())) {
       return Double.POSITIVE_INFINITY;
     }
     double senderCount =
@@ -600,15 +610,14 @@ final class JoinPlacer {
 
   private void broadcastRows(StageBuilder table, double receiverCount) {
     DoubleUnaryOperator directCost = priceBroadcast(table, receiverCount);
-    int[] slots = Arrays.stream(table.getOutputSlots()).filter(table::canRouteBy).toArray();
-    if (slots.length > 0
+    if (table.canRouteByAny(table.getOutputSlots())
         && choices.chooseByCost(
             shape.isForced()
                 ? (long) table.getRowCount() % 5 == 1
                 : estimateSpreadBroadcast(table, receiverCount)
                     < estimateSending(table, directCost))) {
-      int slot = Arrays.stream(slots).filter(table::startsWithSubject).findFirst().orElse(slots[0]);
-      table.addExchange(new Exchange.ByHash(slot), Long.MAX_VALUE);
+      table.addExchange(
+          new Exchange.ByHash(table.chooseRoutingSlot(table.getOutputSlots())), Long.MAX_VALUE);
     } else {
       chooseSenders(table, directCost);
     }

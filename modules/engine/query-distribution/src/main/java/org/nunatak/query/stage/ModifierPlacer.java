@@ -86,17 +86,19 @@ final class ModifierPlacer {
 
   private boolean startGroup(GroupStep group) {
     if (!builder.isPartitionedBy(group.getKeySlots())) {
-      int keySlot = hasManyKeys() ? builder.findRoutingSlot(group.getKeySlots()) : -1;
+      boolean isRoutedByKey = hasManyKeys() && builder.canRouteByAny(group.getKeySlots());
       GroupStep partial =
-          keySlot < 0 ? routeDistinctArguments(group) : allowsPartialGroups(group) ? group : null;
+          !isRoutedByKey
+              ? routeDistinctArguments(group)
+              : allowsPartialGroups(group) ? group : null;
       // Without partial groups, even a few keys spread the rows better than gathering does.
       boolean isDivided =
           hasManyKeys()
               || (partial == null
                   && hasAtLeast(builder.getRowCount(), MIN_HASHED_PARTIAL_ROW_COUNT));
-      if (partial != null && (keySlot < 0 || reducesRows())) {
+      if (partial != null && (!isRoutedByKey || reducesRows())) {
         hasPartialGroups = true;
-        if (group.getCalls().stream().anyMatch(Pattern.AggregateCall::isDistinct)) {
+        if (group.hasDistinctCalls()) {
           builder.requireWholeKeys();
         }
         builder.addModifier(
@@ -126,7 +128,7 @@ final class ModifierPlacer {
       return null;
     }
     int slot =
-        builder.findRoutingSlot(
+        builder.chooseRoutingSlot(
             group.getCalls().stream()
                 .filter(Pattern.AggregateCall::isDistinct)
                 .map(call ->
@@ -186,7 +188,7 @@ final class ModifierPlacer {
   private boolean startDistinct(DistinctStep distinct) {
     if (!builder.isPartitionedBy(distinct.getKeySlots())) {
       boolean isDivided = hasManyKeys();
-      if (!isDivided || builder.findRoutingSlot(distinct.getKeySlots()) < 0 || reducesRows()) {
+      if (!isDivided || !builder.canRouteByAny(distinct.getKeySlots()) || reducesRows()) {
         builder.addModifier(
             distinct,
             GroupPhase.PARTIAL,

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,7 @@ import org.nunatak.query.operator.SpanScanStep;
 import org.nunatak.query.operator.UnionStep;
 import org.nunatak.query.operator.group.GroupPhase;
 import org.nunatak.query.operator.group.GroupStep;
+import org.nunatak.query.operator.sort.SliceStep;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.SlotSet;
 
@@ -43,6 +46,7 @@ final class StageBuilder {
 
   private final QueryTraits traits;
   private final JoinCosts costs;
+  private final Choices choices;
   private final Map<Step, Double> measuredRowCounts;
   private final List<Stage> stages;
   private final int firstStageIndex;
@@ -65,6 +69,9 @@ final class StageBuilder {
   /** The work that a partial grouping or sort adds for each further piece. */
   private double pieceNanos;
 
+  /** The rows in those hash tables of the current stage that its pieces divide. */
+  private double heldRowCount;
+
   private double localNodeCount;
   private boolean needsWholeKeys;
   private @Nullable ExchangeStep source;
@@ -84,6 +91,7 @@ final class StageBuilder {
   StageBuilder(
       QueryTraits traits,
       JoinCosts costs,
+      Choices choices,
       Map<Step, Double> measuredRowCounts,
       List<Stage> stages,
       List<LookupStep> firstScans,
@@ -91,6 +99,7 @@ final class StageBuilder {
     this.requestedScan = requestedScan;
     this.traits = traits;
     this.costs = costs;
+    this.choices = choices;
     this.measuredRowCounts = measuredRowCounts;
     this.stages = stages;
     this.firstStageIndex = stages.size();
@@ -250,14 +259,30 @@ final class StageBuilder {
         || (!isOrdered && Ints.contains(outputSlots, slot) && pathSlots.contains(slot));
   }
 
-  /** Returns the first of {@code slots} by which rows can be routed, or -1. */
-  int findRoutingSlot(int[] slots) {
-    return Arrays.stream(slots).filter(this::canRouteBy).findFirst().orElse(-1);
+  boolean canRouteByAny(int[] slots) {
+    return Arrays.stream(slots).anyMatch(this::canRouteBy);
+  }
+
+  /**
+   * Returns that of {@code slots} whose hash spreads the rows best, or -1 if rows can be routed by
+   * none. Among equal ones it is the subject of the first scan, which no skewed object can be.
+   */
+  int chooseRoutingSlot(int[] slots) {
+    List<Integer> candidates = Arrays.stream(slots).filter(this::canRouteBy).boxed().toList();
+    if (candidates.size() <= 1) {
+      return candidates.isEmpty() ? -1 : candidates.getFirst();
+    }
+    int bestSlot =
+        Collections.max(
+            candidates,
+            Comparator.<Integer>comparingDouble(costs.statistics()::getValueCount)
+                .thenComparing(this::startsWithSubject));
+    return candidates.get(choices.chooseByRule(candidates.indexOf(bestSlot)));
   }
 
   /** Returns an exchange that brings together the rows that agree in {@code slots}, or null. */
   @Nullable Exchange findKeyExchange(int[] slots) {
-    int storedSlot = findRoutingSlot(slots);
+    int storedSlot = chooseRoutingSlot(slots);
     if (storedSlot >= 0) {
       return new Exchange.ByHash(storedSlot);
     }
@@ -332,6 +357,14 @@ final class StageBuilder {
       double newRowCount) {
     operations.add(List.of(modifier, phase));
     addWork(new Work(rowCount * Costs.HASH_PROBE + newRowCount * Costs.HASH_BUILD, 0));
+    if (modifier instanceof GroupStep group
+        && group.hasDistinctCalls()
+        && phase != GroupPhase.MERGE) {
+      heldRowCount += rowCount;
+    } else if (!(modifier instanceof SliceStep)
+        && (phase != GroupPhase.PARTIAL || newRowCount >= rowCount)) {
+      heldRowCount += newRowCount;
+    }
     if (phase == GroupPhase.PARTIAL && newRowCount < rowCount) {
       pieceNanos +=
           JoinCosts.estimatePartialRows(newRowCount / costs.countNodes(this), slots.length);
@@ -414,7 +447,19 @@ final class StageBuilder {
 
   /** Replaces {@code planned} by a hash join with the rows of {@code table}. */
   void addHashJoin(Step planned, Function<Pipeline, Step> joinFactory, StageBuilder table) {
-    // The rows of the table are on the right nodes now, so its last steps run in this stage.
+    boolean isBroadcast = table.source != null && table.source.isBroadcast();
+    heldRowCount += isBroadcast ? 0 : table.rowCount;
+    replaceJoin(planned, joinFactory, table);
+  }
+
+  private void replaceJoin(Step planned, Function<Pipeline, Step> joinFactory, StageBuilder table) {
+    Step replacement = joinFactory.apply(addTable(planned, table));
+    replacement.setEstimatedRowCount(planned.getEstimatedRowCount());
+    replacements.put(planned, replacement);
+  }
+
+  /** The rows of {@code table} are on the right nodes now, so its last steps run in this stage. */
+  private Pipeline addTable(Step planned, StageBuilder table) {
     Stream.ofNullable(table.source).forEach(tableInputs::add);
     scans.addAll(table.scans);
     tableInputs.addAll(table.tableInputs);
@@ -422,10 +467,9 @@ final class StageBuilder {
     ownerLookups.addAll(table.ownerLookups);
     pulledInputs.addAll(table.pulledInputs);
     addWork(table.work);
+    heldRowCount += table.heldRowCount;
     operations.add(List.of(planned, List.copyOf(table.operations)));
-    Step replacement = joinFactory.apply(table.createSegment());
-    replacement.setEstimatedRowCount(planned.getEstimatedRowCount());
-    replacements.put(planned, replacement);
+    return table.createSegment();
   }
 
   /** Returns whether the rows are those of a scan that is divided and sorted by {@code slot}. */
@@ -451,7 +495,7 @@ final class StageBuilder {
       Step planned, Function<Pipeline, HashJoinStep> joinFactory, StageBuilder table) {
     LookupStep scan = table.getFirstScan();
     table.replacements.put(scan, new SpanScanStep(scan, requireNonNull(partitioning).slot()));
-    addHashJoin(planned, source -> joinFactory.apply(source).createMergeJoin(), table);
+    replaceJoin(planned, source -> joinFactory.apply(source).createMergeJoin(), table);
   }
 
   /** Ends the current stage, and starts the next with its rows. */
@@ -505,6 +549,7 @@ final class StageBuilder {
     }
     needsWholeKeys = false;
     pieceNanos = 0;
+    heldRowCount = 0;
     source = output;
     partitioning = exchange;
     scans.clear();
@@ -543,9 +588,11 @@ final class StageBuilder {
     return new StageEstimate(
         isUnknown ? Double.MAX_VALUE : work.dividedNanos() / JoinCosts.ROW_COST,
         (int) countHashNodes(),
-        isUnknown
-            ? UNKNOWN_PIECES_PER_NODE * costs.shape().nodeCount()
-            : JoinCosts.countPieces(work, nodeCount, pieceNanos, pulledInputs),
+        Math.max(
+            costs.countPiecesForMemory(heldRowCount),
+            isUnknown
+                ? UNKNOWN_PIECES_PER_NODE * costs.shape().nodeCount()
+                : JoinCosts.countPieces(work, nodeCount, pieceNanos, pulledInputs)),
         costs.estimateStage(work, nodeCount, taskCount, pulledInputs)
             + costs.estimateTraffic(sentValueCount),
         outputStep);

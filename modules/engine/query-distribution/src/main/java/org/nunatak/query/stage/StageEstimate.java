@@ -8,7 +8,7 @@ import org.nunatak.query.execution.Step;
  *
  * @param rowCount the work of all its nodes, in processed rows
  * @param hashNodeCount its nodes, if any node may run it
- * @param pieceCount the tasks whose fixed costs its work justifies
+ * @param pieceCount the tasks whose fixed costs its work justifies, or that its tables need
  * @param timeNanos its cost, as {@link JoinCosts} defines it
  * @param outputStep the step of the plan whose rows the stage returns, if there is one
  */
@@ -18,6 +18,6 @@ public record StageEstimate(
     double pieceCount,
     double timeNanos,
     @Nullable Step outputStep) {
-  /** With this many, the last piece delays a stage by about a tenth. */
-  public static final int MAX_PIECES_PER_NODE = 12;
+  /** The samples of a scan do not divide it more finely. */
+  public static final int MAX_PIECES_PER_NODE = 64;
 }

@@ -57,18 +57,15 @@ public final class StagePlanner {
   private final QueryTraits traits;
   private final ClusterShape shape;
   private final long heapByteLimit;
-  private final Map<Integer, Double> ownerCountsBySlot;
+  private final SlotStatistics statistics;
   private final List<Root> roots = new ArrayList<>();
   private final Map<Step, Double> measuredRowCounts = new ConcurrentHashMap<>();
   private final Map<Integer, FragmentPass.Result> resultsByRoot = new ConcurrentHashMap<>();
   private volatile @Nullable Fragment lastDerivedFragment;
 
-  /**
-   * {@code ownerCountsBySlot} has the nodes that store the values of some variables as subjects.
-   */
   public StagePlanner(
-      LogicalQuery query, Plan plan, ClusterShape shape, Map<Integer, Double> ownerCountsBySlot) {
-    this.ownerCountsBySlot = ownerCountsBySlot;
+      LogicalQuery query, Plan plan, ClusterShape shape, SlotStatistics statistics) {
+    this.statistics = statistics;
     this.traits = new QueryTraits(query, plan.inputs());
     this.shape = shape;
     this.heapByteLimit = plan.inputs().heapByteLimit();
@@ -198,7 +195,7 @@ public final class StagePlanner {
             : shape.nodeCount();
     return new FragmentPass(
             traits,
-            new JoinCosts(shape, hashNodeCount, heapByteLimit, ownerCountsBySlot),
+            new JoinCosts(shape, hashNodeCount, heapByteLimit, statistics),
             measuredRowCounts,
             new FragmentSpec(index, options))
         .planFragment(root.stepSequence, root.rowLimit);

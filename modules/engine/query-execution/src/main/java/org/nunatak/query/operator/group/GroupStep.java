@@ -55,6 +55,10 @@ public final class GroupStep extends Step {
     return calls;
   }
 
+  public boolean hasDistinctCalls() {
+    return calls.stream().anyMatch(Pattern.AggregateCall::isDistinct);
+  }
+
   public boolean hasOnlyCounts() {
     return calls.stream().allMatch(call -> call.function() == null);
   }

@@ -1,0 +1,20 @@
+package org.nunatak.query.stage;
+
+import java.util.Map;
+
+/**
+ * What the coordinator has measured about the variables of a query. Other nodes have {@link #NONE},
+ * so it may only influence {@link Choices}.
+ *
+ * @param ownerCountsBySlot the nodes that store the values of a variable as subjects
+ * @param valueCountsBySlot for a variable with a frequent value, the inverse of that value's share
+ *     of the rows. No hash of it spreads the rows over more nodes
+ */
+public record SlotStatistics(
+    Map<Integer, Double> ownerCountsBySlot, Map<Integer, Double> valueCountsBySlot) {
+  public static final SlotStatistics NONE = new SlotStatistics(Map.of(), Map.of());
+
+  double getValueCount(int slot) {
+    return valueCountsBySlot.getOrDefault(slot, Double.POSITIVE_INFINITY);
+  }
+}
