@@ -222,17 +222,18 @@ class DistributedQueryTest {
         .allMatch(row -> row.getLast().getLiteralValue().equals(1));
   }
 
-  /** One of the two keys has few values, whichever comes first. */
+  /** The graph has two types. */
   @ParameterizedTest
-  @ValueSource(strings = {"?a :type ?t . ?b :knows ?c", "?b :knows ?c . ?a :type ?t"})
-  void groupsAreNotDividedByAKeyWithFewValues(String pattern) {
+  @ValueSource(
+      strings = {
+        "SELECT ?t ?c ?d (COUNT(*) AS ?n) { ?a :type ?t ; :name ?c . ?b :name ?d FILTER (?c != ?d) } GROUP BY ?t ?c ?d ORDER BY ?n LIMIT 1",
+        "SELECT DISTINCT ?t ?c ?d { ?a :type ?t ; :name ?c . ?b :name ?d FILTER (?c != ?d) } ORDER BY ?d LIMIT 1",
+        "SELECT ?t (MAX(?d) AS ?n) { ?a :type ?t ; :name ?c . ?b :type ?t ; :name ?d FILTER (?c != ?d) } GROUP BY ?t"
+      })
+  void rowsAreNotDividedByAKeyWithFewValues(String text) {
     coordinator.setMode(DistributionMode.AUTO);
 
-    assertThat(
-            explainQuery(
-                "SELECT ?t ?c (COUNT(DISTINCT ?b) AS ?n) { %s . ?d :type ?t ; :knows ?e FILTER (?e != ?c) } GROUP BY ?t ?c"
-                    .formatted(pattern)))
-        .containsSubsequence("Exchange by hash of ?c", "Gather");
+    assertThat(explainQuery(text)).contains("Gather").doesNotContain("hash of ?t");
   }
 
   @Test

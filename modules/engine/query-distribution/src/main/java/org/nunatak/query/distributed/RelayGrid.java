@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nunatak.query.distributed.StageMessages.TaskResult;
 import org.nunatak.query.stage.Transfer;
@@ -50,6 +51,22 @@ final class RelayGrid {
       }
     }
     return pieces;
+  }
+
+  /**
+   * Returns a piece for each bucket of a face of a grid, or none if its senders are about as many
+   * as the owners of {@code cell}. Several cells read each bucket, which would overload a few
+   * senders.
+   */
+  static List<Piece> spreadBuckets(StageRun producer, int bucketCount, Partition cell) {
+    int senderCount = producer.getTasks().findHolders().cardinality();
+    boolean isRelayed =
+        producer.placement.forcedAdaptations().contains(StageAdaptation.RELAYED_INPUT)
+            || (senderCount > 0
+                && 2 * senderCount <= Math.min(bucketCount, cell.owners().cardinality()));
+    return IntStream.range(0, isRelayed ? bucketCount : 0)
+        .mapToObj(bucket -> new Piece(cell, RowSelection.of(bucket), 1))
+        .toList();
   }
 
   /** Returns {@code width} sets of pieces. Those of one node are in the same set. */

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 record RowSelection(int destination, int destinationLimit, @Nullable BitSet senders) {
   /** All rows of a stage that gathers or broadcasts. */
-  static final RowSelection SINGLE_DESTINATION = new RowSelection(0, 1, null);
+  static final RowSelection SINGLE_DESTINATION = of(0);
+
+  static RowSelection of(int destination) {
+    return new RowSelection(destination, destination + 1, null);
+  }
 
   RowSelection includeAllSenders() {
     return new RowSelection(destination, destinationLimit, null);

@@ -3,7 +3,9 @@ package org.nunatak.query.distributed;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.exchange.Exchange;
+import org.nunatak.query.exchange.Grid;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.stage.StageKey;
 
@@ -12,6 +14,7 @@ import org.nunatak.query.stage.StageKey;
  *
  * @param inputStages the stage that produces each input
  * @param partitions indexed by the destinations of its divided inputs
+ * @param grid if not null, the partitions are its cells
  * @param isRepeatable whether a task that runs again returns the same rows
  * @param pieceRowCount the rows of the source that justify a piece of their own
  * @param minSplitRowCount the fewest rows of the source in a part of a partition
@@ -22,6 +25,7 @@ record StagePlacement(
     List<Integer> inputStages,
     Division division,
     List<Partition> partitions,
+    @Nullable Grid grid,
     Exchange output,
     Routing outputRouting,
     boolean isRepeatable,
@@ -37,7 +41,9 @@ record StagePlacement(
     /** Those with rows of the first input. */
     BY_SOURCE,
     /** Those with rows of any branch of a union. */
-    BY_BRANCHES
+    BY_BRANCHES,
+    /** Those with rows of all three faces of a grid. */
+    BY_CELLS
   }
 
   /** Lets other nodes take over a part of the rows that a node keeps for the next stage. */
@@ -50,6 +56,7 @@ record StagePlacement(
         List.of(),
         Division.NONE,
         List.of(Partition.placeOnNode(node, new BitSet())),
+        null,
         new Exchange.Gather(),
         Routing.fromPartitions(0),
         false,

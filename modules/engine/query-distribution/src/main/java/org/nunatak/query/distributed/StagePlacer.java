@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.Keys;
@@ -30,6 +32,7 @@ import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.distributed.StagePlacement.Division;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
+import org.nunatak.query.exchange.Grid;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.exchange.ShardKeys;
 import org.nunatak.query.execution.Bindings;
@@ -74,8 +77,17 @@ final class StagePlacer {
   private static final class Layout {
     final List<Partition> partitions = new ArrayList<>();
     Routing routing = SINGLE_DESTINATION;
+    @Nullable Grid grid;
+    final Map<Grid.Face, Routing> routingsByFace = new EnumMap<>(Grid.Face.class);
     NavigableMap<Key, Integer> partitionsByValue = Collections.emptyNavigableMap();
     Map<Stage.Scan, NavigableMap<Key, Integer>> partitionsByScan = Map.of();
+
+    /** Returns the same object in each call, by which a new plan recognizes a started stage. */
+    Routing getRouting(Exchange input) {
+      return input instanceof Exchange.ByGrid byGrid
+          ? routingsByFace.computeIfAbsent(byGrid.face(), requireNonNull(grid)::createRouting)
+          : routing;
+    }
 
     /** Returns the indexes of {@code count} new partitions. */
     int[] addPartitions(int count, BitSet owners, BitSet replicas) {
@@ -121,21 +133,27 @@ final class StagePlacer {
     for (Stage stage : fragment.stages()) {
       Layout layout = layouts.get(placements.size());
       List<Partition> partitions = addKeys(stage, layout);
+      double pieceRowCount = (1 + stage.estimateSourceRowCount()) / stage.estimate().pieceCount();
       placements.add(
           new StagePlacement(
               stage.key(),
               stage.listInputs().stream().map(fragment::findProducer).toList(),
               findDivision(stage),
               partitions,
+              layout.grid,
               stage.output().getExchange(),
               isDivided(stage.output())
-                  ? layouts.get(fragment.findConsumer(stage.output())).routing
+                  ? layouts
+                      .get(fragment.findConsumer(stage.output()))
+                      .getRouting(stage.output().getExchange())
                   : SINGLE_DESTINATION,
               stage.isRepeatable(),
-              stage.estimateSourceRowCount() / stage.estimate().pieceCount(),
+              pieceRowCount,
               !stage.isSplittable()
                   ? Long.MAX_VALUE
-                  : shape.isForced() ? 1 : NodeSelector.ROWS_PER_NODE,
+                  : shape.isForced()
+                      ? 1
+                      : Math.clamp((long) pieceRowCount, 1, NodeSelector.ROWS_PER_NODE),
               listForcedAdaptations(stage)));
     }
     return placements;
@@ -161,9 +179,11 @@ final class StagePlacer {
     if (stage.source() == null || stage.partitioning() == null) {
       return Division.BY_KEYS;
     }
-    return stage.partitioning() instanceof Exchange.Local
-        ? Division.BY_BRANCHES
-        : Division.BY_SOURCE;
+    return switch (stage.partitioning()) {
+      case Exchange.Local _ -> Division.BY_BRANCHES;
+      case Exchange.ByGrid _ -> Division.BY_CELLS;
+      default -> Division.BY_SOURCE;
+    };
   }
 
   private Set<StageAdaptation> listForcedAdaptations(Stage stage) {
@@ -210,6 +230,7 @@ final class StagePlacer {
               throw new IllegalStateException(
                   "a divided stage has the partitioning " + partitioning);
           case Exchange.Local _ -> keepOnNodes(layout);
+          case Exchange.ByGrid _ -> addCells(requireNonNull(stage.estimate().grid()), layout);
           case Exchange.ByHash _ -> Routing.fromPartitions(addWorkerPartitions(stage, layout));
           case Exchange.ByTerm _ ->
               routeToHolders(
@@ -256,6 +277,14 @@ final class StagePlacer {
           BitSets.collect(IntStream.of(node)),
           selector.getWorkers());
     }
+    return SINGLE_DESTINATION;
+  }
+
+  /** Each input of a grid has a routing of its own. */
+  private Routing addCells(Grid grid, Layout layout) {
+    layout.grid = grid;
+    layout.addPartitions(
+        grid.getCellCount(), selector.selectWorkers(grid.getCellCount()), selector.getWorkers());
     return SINGLE_DESTINATION;
   }
 

@@ -2,6 +2,7 @@ package org.nunatak.query.distributed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
@@ -114,7 +115,12 @@ final class StageRun {
     }
     input.supplier = input;
     List<Piece> relayPieces =
-        RelayGrid.divideOutput(input, placement.partitions(), listReceivers(input));
+        input.placement.output() instanceof Exchange.ByGrid byGrid
+            ? RelayGrid.spreadBuckets(
+                input,
+                requireNonNull(placement.grid()).countBuckets(byGrid.face()),
+                placement.partitions().getFirst())
+            : RelayGrid.divideOutput(input, placement.partitions(), listReceivers(input));
     if (relayPieces.isEmpty()) {
       return null;
     }
@@ -164,8 +170,7 @@ final class StageRun {
           IntStream.range(0, partitions.size())
               .filter(index ->
                   placement.division() == Division.NONE || partitions.get(index).keys().hasKeys())
-              .mapToObj(index ->
-                  new Piece(partitions.get(index), new RowSelection(index, index + 1, null), 1))
+              .mapToObj(index -> new Piece(partitions.get(index), RowSelection.of(index), 1))
               .toList();
       case BY_SOURCE ->
           new PieceCutter(
@@ -175,6 +180,7 @@ final class StageRun {
                   placement.minSplitRowCount())
               .cutPieces(
                   listSuppliers().getFirst().listSenders(), sumRowCounts(inputs.stream().skip(1)));
+      case BY_CELLS -> listCells();
       // Only the first input can be selected by its senders.
       case BY_BRANCHES ->
           new PieceCutter(
@@ -184,6 +190,33 @@ final class StageRun {
                   Long.MAX_VALUE)
               .cutPieces(List.of(), new long[partitions.size()]);
     };
+  }
+
+  private List<Piece> listCells() {
+    long[] rowCounts = new long[placement.partitions().size()];
+    BitSet emptyCells = new BitSet();
+    for (StageRun input : Iterables.filter(inputs, other -> !other.isBroadcast())) {
+      long[] bucketRowCounts = sumRowCounts(Stream.of(input));
+      for (int cell = 0; cell < rowCounts.length; cell++) {
+        long rowCount = bucketRowCounts[findBucket(input, cell)];
+        rowCounts[cell] += rowCount;
+        emptyCells.set(cell, emptyCells.get(cell) || rowCount == 0);
+      }
+    }
+    double meanRowCount = Arrays.stream(rowCounts).average().orElseThrow();
+    return IntStream.range(0, rowCounts.length)
+        .filter(cell -> !emptyCells.get(cell))
+        .mapToObj(cell ->
+            new Piece(
+                placement.partitions().get(cell),
+                RowSelection.of(cell),
+                Math.max(1, rowCounts[cell] / meanRowCount)))
+        .toList();
+  }
+
+  private int findBucket(StageRun input, int cell) {
+    return requireNonNull(placement.grid())
+        .findBucket(cell, ((Exchange.ByGrid) input.placement.output()).face());
   }
 
   /** Returns the finished pieces, ordered by their nodes. */
@@ -253,9 +286,11 @@ final class StageRun {
   List<TaskInput> createInputs(Task task, long sessionId, IntFunction<Peer> peers) {
     List<TaskInput> taskInputs = new ArrayList<>();
     for (StageRun input : listSuppliers()) {
+      RowSelection pieceRows = getTasks().getPiece(task).rows();
       RowSelection rows =
-          input.selectRows(
-              getTasks().getPiece(task).rows(), task.pieceIndex(), taskInputs.isEmpty());
+          input.placement.output() instanceof Exchange.ByGrid && !isRelay()
+              ? RowSelection.of(findBucket(input, pieceRows.destination()))
+              : input.selectRows(pieceRows, task.pieceIndex(), taskInputs.isEmpty());
       taskInputs.add(input.describeOutput(sessionId, peers, rows, task.index()));
       // The tasks of a node share a broadcast table.
       if (!input.isBroadcast() || !receivingNodes.get(task.node())) {

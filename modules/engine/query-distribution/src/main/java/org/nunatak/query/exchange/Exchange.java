@@ -12,9 +12,10 @@ public sealed interface Exchange {
   }
 
   /**
-   * Returns whether the slot may be unbound or computed, so that no join can rely on the division.
+   * Returns whether rows with one ID in the slot may be apart, so that no join can rely on the
+   * division.
    */
-  default boolean isComputed() {
+  default boolean separatesEqualIds() {
     return false;
   }
 
@@ -31,6 +32,17 @@ public sealed interface Exchange {
   record ByHash(int slot) implements Exchange {}
 
   /**
+   * Rows are divided by the hashes of two variables, which are two dimensions of a {@link Grid}.
+   * Each of its cells along the third dimension reads them.
+   */
+  record ByGrid(int slot, int secondSlot, Grid.Face face) implements Exchange {
+    @Override
+    public boolean separatesEqualIds() {
+      return true;
+    }
+  }
+
+  /**
    * Each node gets intervals of the IDs in {@code slot}. Nodes that have all statements can start a
    * scan in this partitioning, so that it needs no exchange.
    */
@@ -42,7 +54,12 @@ public sealed interface Exchange {
    *
    * @param isComputed whether nodes may know one term by different IDs
    */
-  record ByTerm(int slot, boolean isComputed) implements Exchange {}
+  record ByTerm(int slot, boolean isComputed) implements Exchange {
+    @Override
+    public boolean separatesEqualIds() {
+      return isComputed;
+    }
+  }
 
   /**
    * A row goes to a replica of the keys of {@code order} that have the constants {@code

@@ -70,6 +70,9 @@ public final class ExchangeStep extends Step {
       case Exchange.Broadcast _ -> "Broadcast";
       case Exchange.Local _ -> "Exchange within each node";
       case Exchange.ByHash byHash -> "Exchange by hash of " + formatOperand.apply(byHash.slot());
+      case Exchange.ByGrid byGrid ->
+          "Exchange by grid of "
+              + formatOperands(new int[] {byGrid.slot(), byGrid.secondSlot()}, formatOperand);
       case Exchange.ByInterval byInterval ->
           "Exchange by interval of " + formatOperand.apply(byInterval.slot());
       case Exchange.ByTerm byTerm ->

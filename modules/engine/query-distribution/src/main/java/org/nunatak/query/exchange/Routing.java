@@ -13,9 +13,14 @@ import org.nunatak.query.table.Buffers;
  * @param starts the first ID of each interval, from 0 on
  * @param destinations the partitions that share each interval
  * @param chunkBits IDs that differ only in this many low bits stay together
+ * @param subdivisionCount the parts into which the hash of a second ID divides each destination
  */
-public record Routing(long[] starts, int[][] destinations, int chunkBits) {
+public record Routing(long[] starts, int[][] destinations, int chunkBits, int subdivisionCount) {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  public Routing(long[] starts, int[][] destinations, int chunkBits) {
+    this(starts, destinations, chunkBits, 1);
+  }
 
   /** Returns the routing that spreads all IDs over {@code partitions} by hash. */
   public static Routing fromPartitions(int... partitions) {
@@ -23,12 +28,14 @@ public record Routing(long[] starts, int[][] destinations, int chunkBits) {
   }
 
   int countDestinations() {
-    return (int) Arrays.stream(destinations).flatMapToInt(Arrays::stream).distinct().count();
+    return subdivisionCount
+        * (int) Arrays.stream(destinations).flatMapToInt(Arrays::stream).distinct().count();
   }
 
   /** Returns a number above every partition. */
   public int getDestinationLimit() {
-    return Arrays.stream(destinations).flatMapToInt(Arrays::stream).max().orElse(0) + 1;
+    return subdivisionCount
+        * (Arrays.stream(destinations).flatMapToInt(Arrays::stream).max().orElse(0) + 1);
   }
 
   /**
@@ -64,9 +71,19 @@ public record Routing(long[] starts, int[][] destinations, int chunkBits) {
         end = getEnd(interval);
         partitions = destinations[interval];
       }
-      long hash = ((id >>> chunkBits) * GOLDEN_RATIO) >>> 32;
-      target[row] = partitions[(int) ((hash * partitions.length) >>> 32)];
+      target[row] = partitions[hashToRange(id >>> chunkBits, partitions.length)];
     }
+  }
+
+  /** Replaces each destination in {@code target} by its part for the row's second ID. */
+  void subdivideDestinations(long[] secondIds, int count, int[] target) {
+    for (int row = 0; row < count; row++) {
+      target[row] = target[row] * subdivisionCount + hashToRange(secondIds[row], subdivisionCount);
+    }
+  }
+
+  private static int hashToRange(long value, int limit) {
+    return (int) ((((value * GOLDEN_RATIO) >>> 32) * limit) >>> 32);
   }
 
   /** Returns the first ID after the interval of {@code id}. */

@@ -102,6 +102,9 @@ public final class StageOutput implements AutoCloseable {
       destinations = Buffers.ensureLength(destinations, rowCount);
       positions = Buffers.ensureLength(positions, rowCount);
       routing.findDestinations(getRoutingKeys(batch), rowCount, destinations);
+      if (exchange instanceof Exchange.ByGrid byGrid) {
+        routing.subdivideDestinations(batch.getColumn(byGrid.secondSlot()), rowCount, destinations);
+      }
       Arrays.fill(batchCounts, 0);
       for (int row = 0; row < rowCount; row++) {
         positions[row] = batchCounts[destinations[row]]++;

@@ -33,6 +33,7 @@ final class FragmentPass {
   private final Choices choices;
   private final int pipelineIndex;
   private final JoinPlacer joins;
+  private final CyclePlacer cycles;
   private final List<Stage> stages = new ArrayList<>();
 
   /** The options of {@code spec} may end before the decisions do. */
@@ -44,6 +45,7 @@ final class FragmentPass {
     this.choices = new Choices(spec.options());
     this.pipelineIndex = spec.pipelineIndex();
     this.joins = new JoinPlacer(traits, costs, choices, this::planTable);
+    this.cycles = new CyclePlacer(traits, costs, choices, joins, this::planTable);
   }
 
   /** Plans {@code stepSequence}, which must have a divisible position. */
@@ -143,12 +145,24 @@ final class FragmentPass {
       if (position.isModifier() && !modifiers.startModifier(position.getStep())) {
         return index;
       }
-      boolean hasAddedFilter =
-          !position.isModifier()
-              && joins.addStep(builder, position.getStep(), position.findNextFilter());
-      index += hasAddedFilter ? 2 : 1;
+      index += position.isModifier() ? 1 : addSteps(positions, index, builder);
     }
     return positions.size();
+  }
+
+  /**
+   * Adds the step at {@code index}, with those that it must be placed with, and returns their
+   * number.
+   */
+  private int addSteps(List<StepSequence.Position> positions, int index, StageBuilder builder) {
+    StepSequence.Position position = positions.get(index);
+    List<Step> steps = position.pipeline().steps();
+    int end = Math.min(steps.size(), position.index() + positions.size() - index);
+    int count = cycles.tryAddCycle(builder, steps.subList(position.index(), end));
+    if (count > 0) {
+      return count;
+    }
+    return joins.addStep(builder, position.getStep(), position.findNextFilter()) ? 2 : 1;
   }
 
   private StageBuilder createBuilder(StepSequence stepSequence, @Nullable Exchange requestedScan) {

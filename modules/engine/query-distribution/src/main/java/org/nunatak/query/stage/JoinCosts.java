@@ -87,7 +87,7 @@ record JoinCosts(
   /** The heap of a row, times the four tables that one task should have room for. */
   private static final double WHOLE_TABLE_BYTES_PER_ROW = 4 * 64;
 
-  private static final double SPILL_FACTOR = 8;
+  static final double SPILL_FACTOR = 8;
 
   /** The rows on the two sides of a join, and its matches. */
   record Sizes(double inputRowCount, double tableRowCount, double outputRowCount) {}
@@ -120,7 +120,8 @@ record JoinCosts(
           ? countSubjectOwners(owner.slot(), rowCount)
           : countReplicas(rowCount);
     }
-    return exchange instanceof Exchange.ByTerm && !shape.isFullyReplicated()
+    return exchange instanceof Exchange.ByGrid
+            || (exchange instanceof Exchange.ByTerm && !shape.isFullyReplicated())
         ? shape.nodeCount()
         : hashNodeCount;
   }
@@ -200,8 +201,9 @@ record JoinCosts(
   }
 
   /**
-   * Returns the number of pieces whose fixed costs are a small part of {@code work}. The
-   * coordinator handles their calls one after another, so a call costs the time of all nodes.
+   * Returns the number of pieces whose fixed costs are a small part of {@code work}, which may be
+   * less than one. The coordinator handles their calls one after another, so a call costs the time
+   * of all nodes.
    *
    * @param pieceNanos the work that the steps add for each piece
    */
@@ -214,9 +216,8 @@ record JoinCosts(
                 .mapToDouble(PulledInput::senderCount)
                 .sum();
     double fixedNanos = TASK_COST + CALL_COST * callCount + pieceNanos;
-    return Math.clamp(
+    return Math.min(
         MAX_PIECE_OVERHEAD * nodeCount * work.estimateTime(nodeCount) / fixedNanos,
-        1,
         BALANCING_PIECES_PER_NODE * nodeCount);
   }
 
@@ -308,6 +309,15 @@ record JoinCosts(
         0);
   }
 
+  /**
+   * Returns the most nodes that can share a join which is divided by {@code slot}. The rows of a
+   * frequent value are split, into parts that are no smaller than its table.
+   */
+  double countJoinNodes(Sizes sizes, int slot) {
+    return statistics.getValueCount(slot)
+        * Math.max(1, sizes.inputRowCount / Math.max(1, sizes.tableRowCount));
+  }
+
   /** The table is divided as the input is. */
   static Work estimateHashJoin(Sizes sizes) {
     return new Work(estimateProbes(sizes) + sizes.tableRowCount * Costs.HASH_BUILD, 0);
@@ -315,10 +325,15 @@ record JoinCosts(
 
   /** Every node builds the whole table. A stage may have several, which spill if they are large. */
   Work estimateWholeTable(Sizes sizes) {
-    boolean maySpill = sizes.tableRowCount * WHOLE_TABLE_BYTES_PER_ROW > heapByteLimit;
+    boolean maySpill = !fitsInMemory(sizes.tableRowCount);
     return new Work(
         estimateProbes(sizes),
         sizes.tableRowCount * Costs.HASH_BUILD * (maySpill ? SPILL_FACTOR : 1));
+  }
+
+  /** Returns whether each node can have a whole table of {@code rowCount} rows on its heap. */
+  boolean fitsInMemory(double rowCount) {
+    return rowCount * WHOLE_TABLE_BYTES_PER_ROW <= heapByteLimit;
   }
 
   private static double estimateProbes(Sizes sizes) {

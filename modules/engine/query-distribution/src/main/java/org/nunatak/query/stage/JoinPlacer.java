@@ -437,13 +437,21 @@ final class JoinPlacer {
     int[] sharedSlots = join.getSharedSlots().toArray();
     for (int slot : sharedSlots) {
       if (site.isSlotVisible(slot) && builder.canProbeBy(slot) && table.canRouteBy(slot)) {
-        double skewFactor = estimateSkew(table, sharedSlots, slot);
+        // Objects are often skewed, so a subject among several keys spreads the rows better.
+        double skewFactor =
+            Arrays.stream(sharedSlots)
+                    .anyMatch(other -> other != slot && table.startsWithSubject(other))
+                ? SKEW_FACTOR
+                : 1;
+        double maxNodeCount = costs.countJoinNodes(sizes, slot);
         for (Exchange exchange : listPartitionings(builder, table, slot)) {
           double newNodeCount =
               costs.countNodes(
                   exchange,
                   Math.max(getOwnedRowCount(builder, exchange), getOwnedRowCount(table, exchange)));
-          Work divided = JoinCosts.estimateHashJoin(sizes).multiplyBy(skewFactor);
+          Work divided =
+              JoinCosts.estimateHashJoin(sizes)
+                  .multiplyBy(Math.max(skewFactor, newNodeCount / maxNodeCount));
           methods.add(
               new Method(
                   table.getCost()
@@ -457,21 +465,6 @@ final class JoinPlacer {
       }
     }
     return methods;
-  }
-
-  /**
-   * Returns how much longer a join takes if it is divided by {@code slot} and not by its best key.
-   */
-  private double estimateSkew(StageBuilder table, int[] keySlots, int slot) {
-    IntToDoubleFunction countNodes =
-        key -> Math.min(shape.nodeCount(), costs.statistics().getValueCount(key));
-    // Objects are often skewed, so a subject among several keys spreads the rows better.
-    boolean hasSubjectKey =
-        Arrays.stream(keySlots).anyMatch(other -> other != slot && table.startsWithSubject(other));
-    return Math.max(
-        hasSubjectKey ? SKEW_FACTOR : 1,
-        Arrays.stream(keySlots).mapToDouble(countNodes).max().orElseThrow()
-            / countNodes.applyAsDouble(slot));
   }
 
   /** Only a side that stays on its owners tells how many nodes {@code exchange} reaches. */
@@ -530,7 +523,7 @@ final class JoinPlacer {
             .flatMap(side ->
                 Stream.ofNullable(side.canScanBy(byScan) ? byScan : side.findPartitioning()));
     return Stream.concat(Stream.of(new Exchange.ByHash(slot)), existing)
-        .filter(exchange -> exchange.slot() == slot && !exchange.isComputed())
+        .filter(exchange -> exchange.slot() == slot && !exchange.separatesEqualIds())
         .distinct()
         .toList();
   }
@@ -578,6 +571,11 @@ final class JoinPlacer {
         ? Double.POSITIVE_INFINITY
         : costs.estimateScan(side.getFirstScan(), bySubject)
             + estimateCost.applyAsDouble(costs.countNodes(bySubject, side.getScannedRowCount()));
+  }
+
+  /** Reads the first scan of {@code side} by subject if that sends its rows sooner. */
+  void chooseSenders(StageBuilder side, double receiverCount) {
+    chooseSenders(side, priceExchange(side, receiverCount));
   }
 
   private void chooseSenders(StageBuilder side, DoubleUnaryOperator estimateCost) {

@@ -85,7 +85,7 @@ final class ModifierPlacer {
   }
 
   private boolean startGroup(GroupStep group) {
-    if (!builder.isPartitionedBy(group.getKeySlots())) {
+    if (!builder.choosesPartitioning(group.getKeySlots())) {
       boolean isRoutedByKey = hasManyKeys() && builder.canRouteByAny(group.getKeySlots());
       GroupStep partial =
           !isRoutedByKey
@@ -186,7 +186,7 @@ final class ModifierPlacer {
   }
 
   private boolean startDistinct(DistinctStep distinct) {
-    if (!builder.isPartitionedBy(distinct.getKeySlots())) {
+    if (!builder.choosesPartitioning(distinct.getKeySlots())) {
       boolean isDivided = hasManyKeys();
       if (!isDivided || !builder.canRouteByAny(distinct.getKeySlots()) || reducesRows()) {
         builder.addModifier(

@@ -21,6 +21,7 @@ import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
+import org.nunatak.query.exchange.Grid;
 import org.nunatak.query.exchange.RowFormat;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.Step;
@@ -76,6 +77,7 @@ final class StageBuilder {
   private boolean needsWholeKeys;
   private @Nullable ExchangeStep source;
   private @Nullable Exchange partitioning;
+  private @Nullable Grid grid;
   private SlotSet storedSlots = SlotSet.EMPTY;
   private SlotSet copiedSlots = SlotSet.EMPTY;
   private SlotSet pathSlots = SlotSet.EMPTY;
@@ -303,9 +305,21 @@ final class StageBuilder {
     Exchange exchange = partitioning;
     return isUndivided()
         || (exchange != null
-            && !exchange.isComputed()
+            && !exchange.separatesEqualIds()
             && Ints.contains(slots, exchange.slot())
             && storedSlots.contains(exchange.slot()));
+  }
+
+  /**
+   * Like {@link #isPartitionedBy}, but false if a frequent value would leave most of the rows to a
+   * few tasks. A stage that does not rely on its partitioning can split that value's rows.
+   */
+  boolean choosesPartitioning(int[] slots) {
+    return isPartitionedBy(slots)
+        && (isUndivided()
+            || choices.chooseByRule(
+                2 * costs.statistics().getValueCount(requireNonNull(partitioning).slot())
+                    >= costs.shape().nodeCount()));
   }
 
   void addStep(Step step) {
@@ -459,7 +473,7 @@ final class StageBuilder {
   }
 
   /** The rows of {@code table} are on the right nodes now, so its last steps run in this stage. */
-  private Pipeline addTable(Step planned, StageBuilder table) {
+  Pipeline addTable(Step planned, StageBuilder table) {
     Stream.ofNullable(table.source).forEach(tableInputs::add);
     scans.addAll(table.scans);
     tableInputs.addAll(table.tableInputs);
@@ -470,6 +484,17 @@ final class StageBuilder {
     heldRowCount += table.heldRowCount;
     operations.add(List.of(planned, List.copyOf(table.operations)));
     return table.createSegment();
+  }
+
+  /**
+   * Adds {@code join}, which runs in the cells of {@code newGrid} and replaces {@code
+   * plannedJoins}.
+   */
+  void addCycleJoin(Step join, List<Step> plannedJoins, Grid newGrid, double newRowCount) {
+    addDerivedStep(plannedJoins.getLast(), join, newRowCount);
+    plannedJoins.forEach(
+        planned -> storedSlots = storedSlots.union(Steps.findStoredSlots(planned)));
+    grid = newGrid;
   }
 
   /** Returns whether the rows are those of a scan that is divided and sorted by {@code slot}. */
@@ -550,6 +575,7 @@ final class StageBuilder {
     needsWholeKeys = false;
     pieceNanos = 0;
     heldRowCount = 0;
+    grid = null;
     source = output;
     partitioning = exchange;
     scans.clear();
@@ -595,7 +621,8 @@ final class StageBuilder {
                 : JoinCosts.countPieces(work, nodeCount, pieceNanos, pulledInputs)),
         costs.estimateStage(work, nodeCount, taskCount, pulledInputs)
             + costs.estimateTraffic(sentValueCount),
-        outputStep);
+        outputStep,
+        grid);
   }
 
   /** Returns the steps of the current stage, followed by {@code laterSteps}. */

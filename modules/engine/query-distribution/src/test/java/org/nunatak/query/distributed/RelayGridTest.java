@@ -85,6 +85,7 @@ class RelayGridTest {
                     Partition.placeOnNode(node, new BitSet())
                         .replaceKeys(ModelSession.createSlice(node)))
                 .toList(),
+            null,
             output,
             Routing.fromPartitions(IntStream.range(0, nodeCount).toArray()),
             true,

@@ -362,6 +362,7 @@ class StageSimulationTest {
         inputStages,
         inputStages.isEmpty() ? Division.BY_KEYS : Division.BY_SOURCE,
         partitions,
+        null,
         output,
         output instanceof Exchange.Gather ? Routing.fromPartitions(0) : SPREAD,
         true,
@@ -380,6 +381,7 @@ class StageSimulationTest {
             Partition.placeOnNode(node, KeyDividerTest.createNodes(1L << node))
                 .replaceKeys(
                     ScanSlice.mergeSlices(Lists.transform(stage.partitions(), Partition::keys)))),
+        null,
         stage.output(),
         stage.outputRouting(),
         stage.isRepeatable(),

@@ -228,7 +228,7 @@ public final class HashJoinStep extends Step {
   }
 
   /** Returns the variables on which every output row agrees with a row of the table. */
-  SlotSet getKeySlots() {
+  public SlotSet getKeySlots() {
     return overlapSlots == null && interval == null ? sharedSlots : SlotSet.EMPTY;
   }
 

@@ -16,6 +16,8 @@ import org.nunatak.query.table.RowStore;
  * ranks of a partition start at the index of its first row, so no partition waits for another.
  */
 final class JoinIndex implements AutoCloseable {
+  static final int UNSORTED = -1;
+
   private static final int BLOCK_ROW_COUNT = 1024;
 
   private final KeyPositions keyPositions;
@@ -32,6 +34,8 @@ final class JoinIndex implements AutoCloseable {
   /**
    * Indexes {@code source}, without its first {@code omittedColumnCount} columns, which the
    * positions imply.
+   *
+   * @param sortColumn the column by which the rows of each rank are sorted, or {@link #UNSORTED}
    */
   JoinIndex(
       QueryMemory memory,
@@ -39,6 +43,7 @@ final class JoinIndex implements AutoCloseable {
       int width,
       KeyPositions positions,
       int omittedColumnCount,
+      int sortColumn,
       Worker worker) {
     int rowCount = source.getRowCount();
     long lastWord = Math.ceilDiv(positions.getPositionCount(), Long.SIZE);
@@ -58,7 +63,13 @@ final class JoinIndex implements AutoCloseable {
       rows.addEmptyRows(rowCount);
       if (storedWidth > 0 || !isUnique) {
         partitions.visitPartitions(
-            worker, partition -> assignRows(partitions, partition, rankCounts[partition]));
+            worker,
+            partition -> {
+              assignRows(partitions, partition, rankCounts[partition]);
+              if (sortColumn != UNSORTED && !isUnique) {
+                sortRanks(partitions, partition, rankCounts[partition], sortColumn);
+              }
+            });
       }
     }
   }
@@ -165,6 +176,18 @@ final class JoinIndex implements AutoCloseable {
         targetRows[i] = target;
       }
       rows.copyRows(partitions.getRows(), sourceRows, targetRows, count);
+    }
+  }
+
+  private void sortRanks(PositionPartitions partitions, int partition, int rankCount, int column) {
+    int firstRank = partitions.getStart(partition);
+    int end = partitions.getStart(partition + 1);
+    for (int rank = firstRank + rankCount - 1; rank >= firstRank; rank--) {
+      int start = getStart(rank);
+      if (end - start > 1) {
+        rows.sortRows(start, end, column - omittedColumnCount);
+      }
+      end = start;
     }
   }
 

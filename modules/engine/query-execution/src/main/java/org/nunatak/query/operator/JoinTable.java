@@ -140,7 +140,7 @@ final class JoinTable implements AutoCloseable {
     int keyMask = boundMask & ~partialColumnMask;
     return indexesByKeyMask
         .computeIfAbsent(keyMask, _ -> new SharedResult<>())
-        .getValue(worker, () -> buildIndex(keyMask, isOverlapTested, worker));
+        .getValue(worker, () -> buildIndex(keyMask, isOverlapTested, JoinIndex.UNSORTED, worker));
   }
 
   /** Returns the positions for probes that bind the shared columns in {@code boundMask}. */
@@ -172,11 +172,23 @@ final class JoinTable implements AutoCloseable {
         .orElse(null);
   }
 
-  private JoinIndex buildIndex(int keyMask, boolean isOverlapTested, Worker worker) {
+  /**
+   * Returns an index of the only shared column in which the rows of each key are sorted by the next
+   * column, and releases the table's own rows. The table can have no other index.
+   */
+  JoinIndex convertToSortedIndex(Worker worker) {
+    JoinIndex index = buildIndex(1, false, 1, worker);
+    rows.close();
+    return index;
+  }
+
+  private JoinIndex buildIndex(
+      int keyMask, boolean isOverlapTested, int sortColumn, Worker worker) {
     KeyPositions positions = createPositions(keyMask);
     int omittedColumnCount = !isOverlapTested && positions.isExact(sharedCount) ? sharedCount : 0;
     JoinIndex index =
-        new JoinIndex(memory, rows, slots.length, positions, omittedColumnCount, worker);
+        new JoinIndex(
+            memory, rows, slots.length, positions, omittedColumnCount, sortColumn, worker);
     closeActions.add(index::close);
     return index;
   }

@@ -123,6 +123,23 @@ public final class RowStore implements AutoCloseable {
     }
   }
 
+  /** Sorts the rows from {@code start} to {@code end} by {@code column}. */
+  public void sortRows(int start, int end, int column) {
+    it.unimi.dsi.fastutil.Arrays.quickSort(
+        start,
+        end,
+        (first, second) -> Long.compare(getValue(first, column), getValue(second, column)),
+        this::swapRows);
+  }
+
+  private void swapRows(int first, int second) {
+    for (int column = 0; column < width; column++) {
+      long value = getValue(first, column);
+      values.setValue((long) first * width + column, getValue(second, column));
+      values.setValue((long) second * width + column, value);
+    }
+  }
+
   @Override
   public void close() {
     values.close();
