@@ -39,9 +39,9 @@ fi
 
 query_urls=$(seq -s, -f "http://127.0.0.%g:$port/sparql" "$node_count")
 # Every node copies the graph and compiles its code before it is confined to its core.
-"$nunatak" bench --query-url "$query_urls" --streams interactive,analytic --query-rate $((30 * node_count)) \
+"$nunatak" bench --mix fixed --query-url "$query_urls" --streams interactive,analytic --query-rate $((30 * node_count)) \
   --query-clients $((2 * node_count)) --warmup 0 --duration "${COPY_SECONDS:-15}" >/dev/null
 for ((core = 0; core < node_count; core++)); do
   taskset -apc "$core" "${process_ids[core]}" >/dev/null 2>&1 || true
 done
-"$nunatak" bench --query-url "$query_urls" --streams analytic --analytic-clients 1 --traffic "${@:4}"
+"$nunatak" bench --mix fixed --query-url "$query_urls" --streams analytic --analytic-clients 1 --traffic "${@:4}"

@@ -123,6 +123,7 @@ def run_nights(triple_count: int, night_count: int, directory: Path, process_id:
     sampler.start()
     threading.Thread(target=commit_continuously, daemon=True).start()
     bench = f"bench --query-url {ENDPOINT}/sparql --update-url {ENDPOINT}/update --warmup 0"
+    bench += " --mix fixed"
     class_count = max(1, triple_count // 40_000) * 100
     previous_live_count, previous_row_count = 0, 0.0
     print("night triples statement_B/triple lexicon_B/triple peak_MB rewritten/added", end=" ")
@@ -136,7 +137,7 @@ def run_nights(triple_count: int, night_count: int, directory: Path, process_id:
         time.sleep(RETENTION_SECONDS)
         start_nanos = read_query_cpu_nanos(process_id)
         run_command(
-            f"{bench} --mix fixed --streams interactive --seed 1 --query-clients 20"
+            f"{bench} --streams interactive --seed 1 --query-clients 20"
             f" --duration {QUERY_SECONDS} --query-rate {QUERIES_PER_SECOND}"
         )
         query_nanos = sum(

@@ -9,7 +9,7 @@ mkdir "$1"
 cd "$1"
 
 run_commits() {
-  "$nunatak" bench --query-url http://127.0.0.1:7070/sparql --streams commits --commit-rate "$commit_rate" \
+  "$nunatak" bench --mix fixed --query-url http://127.0.0.1:7070/sparql --streams commits --commit-rate "$commit_rate" \
     --update-url "$(seq -s, -f http://127.0.0.1:%g/update 7070 $((7069 + node_count)))" \
     --warmup "$2" --duration 6 | awk -v label="$1" '/^commits / { $1 = label; print }'
 }

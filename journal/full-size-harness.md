@@ -18,6 +18,9 @@ the graph of `generate` would take about 26 bytes per triple and replica, too mu
 An answer must name the revisions that it was computed from. A filter or a limit could remove all rows of a protein at one revision and not at another, and then the driver could not tell which it had.
 Therefore conditions on annotations stand only inside `OPTIONAL`, and a shape with a limit reads only the annotations of its constant.
 
+At 12 billion triples, a query has 6 patterns on average, and 14% read annotations. 29% have no row; the median is 2 rows, the mean 25 and the p99 500. 4% of the draws exceed the limits.
+Drawing a query and computing its answer takes the driver 20 µs at the median and 120 µs on average (60,000 draws).
+
 The first comparison with Jena took 7 minutes. Its filter placement splits a basic graph pattern before ordering it, which makes cross products of shuffled patterns. Without it, 4,000 shapes take 13 s.
 
 The answers of the eight large joins take 12 CPU seconds at 120 million triples, and about 20 CPU minutes at 12 billion, for each state of the loads. No cluster should wait for that,
@@ -47,3 +50,15 @@ and each kind of long text has 1,024 values. Titles, names and the IRIs of prote
 | The bare network | A closed loop in the script's process, as before; an open loop in its own process | The second. A closed loop takes one sample per stall, and the script's sampling held the interpreter's lock |
 | The length of the working day | Fixed, with a paced load; until the load has ended | The second. A night takes 2 to 11 minutes, depending on the build, and a paced load hides its speed |
 | A contended driver | Flag it; omit it | Both. Spare drivers keep their cores busy for a second before each step, and those with the most withheld time stay out |
+
+## What remains
+
+The script has run with 0.5.0 and 0.6.0 in network namespaces of one machine, with TLS and HAProxy. The compact profile's size at 12 billion is an extrapolation.
+
+| Gap | How to close it |
+|---|---|
+| The largest hubs | Give such queries a `LIMIT`, and check each returned row by itself. That needs the inverse of `Identifiers.formatIri` |
+| Commits that change the answers of other predicates | Give a second kind of entity a revision, such as a trial's status and interventions |
+| Latency by receiving node behind a load balancer | Read HAProxy's log, or a response header that names the node |
+| The time from a restart to the first acknowledged commit | `--down-time` measures only until `/health` answers |
+| Nightly replacements of a graph | `generate` needs a release that differs from an earlier one in a given share of its triples |

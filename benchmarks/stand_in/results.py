@@ -57,7 +57,6 @@ class Step:
         self.name: str = fields["name"]
         self.seconds: float = fields["seconds"]
         self.slow_nodes: list[str] = fields["slow_nodes"]
-        self.drivers: list[str] = fields["drivers"]
         self.results: dict[str, Any] = fields["results"]
         self.problems = [f"no result from {host}" for host in fields["missing_hosts"]]
         for host, result in self.results.items():

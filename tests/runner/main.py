@@ -60,7 +60,7 @@ def select_jobs(
     arguments: argparse.Namespace, capacity: Capacity, durations: Mapping[str, int]
 ) -> list[Job]:
     properties = [f"-D{definition}" for definition in arguments.properties]
-    jobs = [*list_check_jobs(), suite.create_runner_test_job(), *suite.list_junit_jobs(properties)]
+    jobs = [*list_check_jobs(), *suite.list_python_test_jobs(), *suite.list_junit_jobs(properties)]
     process_jobs = list(suite.list_process_jobs())
     if arguments.names:
         candidates = [*jobs, *process_jobs, *suite.list_expected_failure_jobs()]

@@ -136,6 +136,9 @@ def create_process_test_job(name: str, group: str = "process") -> Job:
     )
 
 
-def create_runner_test_job() -> Job:
+def list_python_test_jobs() -> list[Job]:
     command = [sys.executable, "-B", "-m", "unittest"]
-    return Job("runner", "test_runner", command, Path(__file__).parent)
+    return [
+        Job("runner", "test_runner", command, Path(__file__).parent),
+        Job("stand_in", "test_report", command, PROJECT_DIRECTORY / "benchmarks/stand_in"),
+    ]
