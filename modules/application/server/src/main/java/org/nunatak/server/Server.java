@@ -8,6 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
@@ -344,6 +345,7 @@ public final class Server implements AutoCloseable {
         .atInfo()
         .addKeyValue("url", getUrl())
         .addKeyValue("node", Long.toString(startedNode.getGateway().getNodeId()))
+        .addKeyValue("uptime_ms", ManagementFactory.getRuntimeMXBean().getUptime())
         .log("Listening");
   }
 

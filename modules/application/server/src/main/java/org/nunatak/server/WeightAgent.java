@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 final class WeightAgent implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WeightAgent.class);
 
-  /** All slow nodes together must get under 1% of the requests, or they set the p99. */
-  private static final int SPEED_EXPONENT = 4;
-
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
   private final ServerSocket listener = new ServerSocket();
@@ -42,8 +39,7 @@ final class WeightAgent implements Closeable {
   }
 
   /**
-   * Returns 0 for a node that would forward every query. Any other gets at least 1, so that it
-   * serves if the faster ones fail.
+   * Returns 0 for a node that would forward every query.
    *
    * @param gateway null until the node has started
    */
@@ -51,11 +47,10 @@ final class WeightAgent implements Closeable {
     if (gateway == null || gateway.getClusterState().isDedicatedNode(gateway.getNodeId())) {
       return 0;
     }
-    double speed =
-        Math.min(
-            gateway.getPeerMonitor().getHealth().getSpeed(gateway.getNodeId()),
-            1 - remainingWarmUp);
-    return Math.max(1, (int) (100 * Math.pow(speed, SPEED_EXPONENT)));
+    return gateway
+        .getPeerMonitor()
+        .getHealth()
+        .computeWeightPercent(gateway.getNodeId(), remainingWarmUp);
   }
 
   @Override

@@ -17,6 +17,14 @@ final class PacketQueues {
   /** Covers the tasks that a real loop runs in one turn, which here are some microseconds apart. */
   private static final long COALESCING_NANOS = 20_000;
 
+  /**
+   * A host is congested for {@link #CONGESTION_EXPIRY_NANOS} after it has had this much work
+   * queued.
+   */
+  private static final long BACKLOG_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final long CONGESTION_EXPIRY_NANOS = Duration.ofSeconds(3).toNanos();
+
   private static final class Packet {
     final List<Runnable> deliveries = new ArrayList<>();
     long byteCount;
@@ -27,6 +35,7 @@ final class PacketQueues {
   private final long byteNanos;
   private final Table<String, String, Packet> openPackets = HashBasedTable.create();
   private final Map<String, Long> idleNanosByHost = new HashMap<>();
+  private final Map<String, Long> congestionEndNanosByHost = new HashMap<>();
 
   PacketQueues(Simulation simulation, Duration packetCost, Duration byteCost) {
     this.simulation = simulation;
@@ -52,6 +61,10 @@ final class PacketQueues {
     chargeTime(sender, byteCount * byteNanos);
   }
 
+  boolean isCongested(String host) {
+    return simulation.getNanoTime() < congestionEndNanosByHost.getOrDefault(host, 0L);
+  }
+
   private void receivePacket(String receiver, Packet packet) {
     simulation.scheduleAt(
         chargeTime(receiver, packetNanos + packet.byteCount * byteNanos),
@@ -63,6 +76,9 @@ final class PacketQueues {
     long endNanos =
         Math.max(simulation.getNanoTime(), idleNanosByHost.getOrDefault(host, 0L)) + costNanos;
     idleNanosByHost.put(host, endNanos);
+    if (endNanos - simulation.getNanoTime() > BACKLOG_NANOS) {
+      congestionEndNanosByHost.put(host, endNanos + CONGESTION_EXPIRY_NANOS);
+    }
     return endNanos;
   }
 }

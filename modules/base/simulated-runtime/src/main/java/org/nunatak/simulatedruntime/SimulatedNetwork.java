@@ -205,6 +205,10 @@ public final class SimulatedNetwork {
     }
   }
 
+  boolean isCongested(SimulatedNode node) {
+    return packetQueues != null && packetQueues.isCongested(node.getHost());
+  }
+
   private void transmitPacket(SimulatedNode sender, SimulatedNode receiver, Runnable delivery) {
     Link link = new Link(sender, receiver);
     Stall stall = stallsByLink.get(link);

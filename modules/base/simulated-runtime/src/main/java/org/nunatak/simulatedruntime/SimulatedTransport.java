@@ -40,6 +40,11 @@ final class SimulatedTransport implements Transport {
   }
 
   @Override
+  public boolean isCongested() {
+    return network.isCongested(node);
+  }
+
+  @Override
   public void setIdentity(long clusterId, long nodeId) {
     dispatcher.setIdentity(clusterId, nodeId);
   }

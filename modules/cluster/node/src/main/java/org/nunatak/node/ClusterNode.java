@@ -2,6 +2,7 @@ package org.nunatak.node;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.nunatak.gateway.Gateway;
@@ -101,6 +102,7 @@ final class ClusterNode implements Node {
             && !hasPeers;
     Disk directory = environment.getDisk().openDirectory(identity.getStoreDirectoryName());
     // Files are opened before any message is registered, so that a damaged disk can start over.
+    long startNanos = loop.getNanoTime();
     storage =
         ReplicaStorage.open(
             environment,
@@ -109,6 +111,7 @@ final class ClusterNode implements Node {
             hasPeers && !NodeStateFile.hasFlag(environment.getDisk(), Flag.UNREPLICATED),
             settings.memtableBytes(),
             settings.lexiconBytes());
+    long replicaNanos = loop.getNanoTime();
     initialReplication = new InitialReplication(identity.initialNodeCount());
     PeerHealth peerHealth = new PeerHealth(loop::getNanoTime);
     versionFile =
@@ -145,8 +148,13 @@ final class ClusterNode implements Node {
       storage.close();
       throw failure;
     }
-    if (identity.isFounding()) {
-      // Before the first commit, so that a log that goes missing is never founded again.
+    LOGGER.info(
+        "opened the replica in {} ms, and the log in {} ms",
+        TimeUnit.NANOSECONDS.toMillis(replicaNanos - startNanos),
+        TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - replicaNanos));
+    if (identity
+        .isFounding()) { // Before the first commit, so that a log that goes missing is never
+      // founded again.
       identity.withKnownPeers(identity.knownPeers()).write(environment.getDisk());
     }
     LeaderTracker tracker = new LeaderTracker(loop, transport, peerHealth);

@@ -23,6 +23,9 @@ public final class PeerHealth {
    */
   private static final int SPEED_PENALTY = 16;
 
+  /** All slow nodes together must get under 1% of the clients, or they set the p99. */
+  private static final int WEIGHT_EXPONENT = 4;
+
   /** A peer whose reads take this many times the mean has a penalty for each further time. */
   private static final double SLOW_READ_RATIO = 2;
 
@@ -80,6 +83,12 @@ public final class PeerHealth {
   /** Returns 1 unless the node is slow, and else its speed relative to the median node, above 0. */
   public double getSpeed(long nodeId) {
     return speedsBySlowNode.getOrDefault(nodeId, 1.0);
+  }
+
+  /** Returns the node's share of the clients. It is at least 1, in case the faster nodes fail. */
+  public int computeWeightPercent(long nodeId, double remainingWarmUp) {
+    double speed = Math.min(getSpeed(nodeId), 1 - remainingWarmUp);
+    return Math.max(1, (int) (100 * Math.pow(speed, WEIGHT_EXPONENT)));
   }
 
   /** Returns the speed of each slow node. */

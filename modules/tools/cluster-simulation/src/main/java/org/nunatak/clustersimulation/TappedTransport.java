@@ -67,6 +67,11 @@ final class TappedTransport implements Transport {
   }
 
   @Override
+  public boolean isCongested() {
+    return transport.isCongested();
+  }
+
+  @Override
   public void setIdentity(long clusterId, long nodeId) {
     transport.setIdentity(clusterId, nodeId);
   }

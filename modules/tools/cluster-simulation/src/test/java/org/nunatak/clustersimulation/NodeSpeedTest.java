@@ -47,6 +47,24 @@ final class NodeSpeedTest {
   }
 
   @Test
+  void aLeaderThatItsOwnTrafficOverloadsStays() {
+    simulation.getNetwork().setPacketCost(Duration.ofNanos(50_000), Duration.ofNanos(600));
+
+    assertThat(setup.runCommits(700, Duration.ofSeconds(4)).getLatencyMillis(0.99))
+        .isGreaterThan(500);
+
+    assertThat(members)
+        .allSatisfy(member ->
+            assertThat(
+                    member
+                        .getSession()
+                        .getNode()
+                        .getControlPlaneStatistics()
+                        .electionCountsByCause())
+                .containsEntry("slow_leader", 0L));
+  }
+
+  @Test
   void allNodesAvoidAPausingRelayUntilItRecovers() {
     Member relay = members.stream().filter(NodeSpeedTest::isRelay).findFirst().orElseThrow();
 

@@ -47,23 +47,29 @@ final class SyntheticWorkload {
   private final EmbeddedCluster cluster;
   private final WarmUpClient client;
   private final long endNanos;
-  private final AtomicInteger queryCount = new AtomicInteger();
+  private final AtomicInteger queryCount;
   private final AtomicInteger nextEntity = new AtomicInteger(SyntheticGraph.ENTITY_COUNT);
 
-  private SyntheticWorkload(EmbeddedCluster cluster, WarmUpClient client, long endNanos) {
+  private SyntheticWorkload(
+      EmbeddedCluster cluster, WarmUpClient client, long endNanos, AtomicInteger queryCount) {
+    this.queryCount = queryCount;
     this.cluster = cluster;
     this.client = client;
     this.endNanos = endNanos;
   }
 
   /**
-   * Runs the workload for about {@code duration}, but each query shape at least once, and returns
-   * the number of queries.
+   * Runs the workload for about {@code duration}, but each query shape at least once.
    *
    * @param scratchDirectory an empty directory, which is deleted afterwards
    * @param nodeSettings determines whether the workload uses TLS, with credentials of its own
+   * @param queryCount counts the queries that have started
    */
-  static int runWorkload(Path scratchDirectory, SharedSettings nodeSettings, Duration duration)
+  static void runWorkload(
+      Path scratchDirectory,
+      SharedSettings nodeSettings,
+      Duration duration,
+      AtomicInteger queryCount)
       throws IOException, GeneralSecurityException, InterruptedException {
     long endNanos = System.nanoTime() + duration.toNanos();
     try {
@@ -82,14 +88,14 @@ final class SyntheticWorkload {
                 Files.readString(credentials.getTokenFile(Role.ADMIN.toString())).strip());
       }
       try (EmbeddedCluster cluster = EmbeddedCluster.start(scratchDirectory, NODE_COUNT, values)) {
-        return new SyntheticWorkload(cluster, client, endNanos).runClients();
+        new SyntheticWorkload(cluster, client, endNanos, queryCount).runClients();
       }
     } finally {
       MoreFiles.deleteRecursively(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
-  private int runClients() throws IOException, InterruptedException {
+  private void runClients() throws IOException, InterruptedException {
     client.sendRequest(
         cluster.getUrl(0) + "/data?default",
         "application/n-triples",
@@ -110,7 +116,6 @@ final class SyntheticWorkload {
     } catch (ExecutionException e) {
       throw new IOException("a warm-up request failed", e);
     }
-    return queryCount.get();
   }
 
   private boolean sendQueries() throws IOException {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -34,7 +35,9 @@ public final class WarmUp {
   /** Null if there is no workload. */
   private final @Nullable Path scratchDirectory;
 
+  private final AtomicInteger queryCount = new AtomicInteger();
   private volatile @Nullable Long startNanos;
+  private volatile boolean isWorkloadRunning;
 
   /** A node whose warm-up fails is only slower at first, so this throws nothing. */
   public static WarmUp prepareWarmUp(SharedSettings settings, DataDirectory directory) {
@@ -69,16 +72,24 @@ public final class WarmUp {
         : Duration.ZERO;
   }
 
-  /** Returns the part of the period that remains, from 1 before its start to 0. */
+  /**
+   * Returns the part of the period that remains, from 1 before its start to 0. On a slow machine it
+   * lasts until the workload has run each query shape.
+   */
   public double getRemainingFraction() {
     Long nanos = startNanos;
-    return nanos == null
-        ? 1
-        : Math.max(0, 1 - (double) (System.nanoTime() - nanos) / (double) duration.toNanos());
+    if (nanos == null) {
+      return 1;
+    }
+    double timeFraction = (double) (System.nanoTime() - nanos) / (double) duration.toNanos();
+    double shapeFraction =
+        isWorkloadRunning ? (double) queryCount.get() / SyntheticRequests.SHAPE_COUNT : 1;
+    return Math.max(0, 1 - Math.min(timeFraction, shapeFraction));
   }
 
   /** Starts the period, and runs any workload on other threads, with a share of {@code memory}. */
   public void start(NodeMemory memory) {
+    isWorkloadRunning = scratchDirectory != null;
     startNanos = System.nanoTime();
     if (scratchDirectory != null) {
       LOGGER.atInfo().addKeyValue("seconds", duration.toSeconds()).log("Warming up");
@@ -91,7 +102,8 @@ public final class WarmUp {
         new FutureTask<>(() -> {
           // The events of the temporary cluster would be mistaken for those of this node.
           Logging.muteCurrentThread();
-          return SyntheticWorkload.runWorkload(directory, settings, duration);
+          SyntheticWorkload.runWorkload(directory, settings, duration, queryCount);
+          return queryCount.get();
         });
     try (MemoryAccount account = memory.getSystemAccount().openChild("warm-up")) {
       account.forceReserveBytes(WORKLOAD_HEAP_BYTES);
@@ -99,6 +111,8 @@ public final class WarmUp {
       LOGGER.atInfo().addKeyValue("queries", workload.get()).log("Warmed up");
     } catch (ExecutionException | InterruptedException failure) {
       LOGGER.warn("The warm-up failed", failure);
+    } finally {
+      isWorkloadRunning = false;
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,9 +22,10 @@ class WarmUpTest {
     settings.credentialsDirectory = hasCredentials ? directory.resolve("never-read") : null;
     Path scratchDirectory = Files.createDirectory(directory.resolve("scratch"));
 
-    int queryCount = SyntheticWorkload.runWorkload(scratchDirectory, settings, Duration.ZERO);
+    AtomicInteger queryCount = new AtomicInteger();
+    SyntheticWorkload.runWorkload(scratchDirectory, settings, Duration.ZERO, queryCount);
 
-    assertThat(queryCount).isGreaterThanOrEqualTo(SyntheticRequests.SHAPE_COUNT);
+    assertThat(queryCount).hasValueGreaterThanOrEqualTo(SyntheticRequests.SHAPE_COUNT);
     assertThat(directory).isEmptyDirectory();
   }
 

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.coordination;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -36,6 +37,9 @@ public final class HeartbeatSender {
    * because each one is a connection attempt. Its relay still forwards all heartbeats.
    */
   private static final Duration SILENT_MEMBER_INTERVAL = Duration.ofSeconds(1);
+
+  /** A change of a relay costs its members two handshakes each, so a slightly slow one stays. */
+  private static final double MIN_RELAY_SPEED = 0.75;
 
   /** How often the groups follow changes of the range map. */
   private static final Duration REGROUPING_INTERVAL = Duration.ofSeconds(2);
@@ -185,7 +189,10 @@ public final class HeartbeatSender {
 
   private void updateGroups(Set<Long> suspectedIds) {
     ClusterState state = context.getState();
-    Set<Long> excludedIds = Sets.union(suspectedIds, slowNodes.getSlowNodes().keySet());
+    Set<Long> excludedIds =
+        Sets.union(
+            suspectedIds,
+            Maps.filterValues(slowNodes.getSlowNodes(), speed -> speed < MIN_RELAY_SPEED).keySet());
     List<NodeInfo> newRelays =
         RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), excludedIds, relays);
     long nowNanos = context.loop().getNanoTime();
