@@ -3,6 +3,7 @@ package org.nunatak.expression;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDates;
@@ -36,6 +37,16 @@ public final class CandidateIntervals {
    * comparison constant} is true, or null for no restriction. They may hold other terms too.
    */
   public static long @Nullable [] find(Comparison comparison, long constantId, QueryTerms terms) {
+    return findIntervals(comparison, constantId, id -> findThresholds(id, terms));
+  }
+
+  /** Like {@link #find}, but returns null if the constant would have to be decoded. */
+  public static long @Nullable [] findWithoutDecoding(Comparison comparison, long constantId) {
+    return findIntervals(comparison, constantId, CandidateIntervals::findThresholds);
+  }
+
+  private static long @Nullable [] findIntervals(
+      Comparison comparison, long constantId, LongFunction<long[]> thresholdFinder) {
     if (constantId == TermIds.UNBOUND) {
       return new long[0];
     }
@@ -51,7 +62,7 @@ public final class CandidateIntervals {
           ? new long[] {constantId, constantId + 1}
           : intervals.toLongArray();
     }
-    long[] thresholds = findThresholds(constantId, terms);
+    long[] thresholds = thresholdFinder.apply(constantId);
     if (Arrays.equals(thresholds, NO_THRESHOLDS)) {
       return null;
     }

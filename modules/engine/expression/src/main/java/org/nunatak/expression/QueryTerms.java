@@ -126,6 +126,19 @@ public final class QueryTerms implements TermSource {
     return ids;
   }
 
+  /**
+   * Sets what {@link #resolveTerms} returns for {@code terms}, from an answer of the store at the
+   * snapshot.
+   */
+  public void recordStoreIds(TermBatch terms, long[] storeIds) {
+    long[] ids = registerTerms(terms);
+    for (int index = 0; index < ids.length; index++) {
+      if (LocalTerms.isUnresolved(ids[index])) {
+        var _ = table.recordId(ids[index], storeIds[index]);
+      }
+    }
+  }
+
   private static TermBatch selectUnresolvedTerms(TermBatch terms, long[] ids) {
     int count = 0;
     for (long id : ids) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
@@ -13,6 +14,7 @@ import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.column.ColumnUsage;
+import org.nunatak.query.fetch.QueryTrees;
 import org.nunatak.query.planner.PlanCache;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -44,6 +46,7 @@ public final class PreparedQuery {
   private volatile long @Nullable [] fixedIds;
 
   private volatile boolean hasLookedUpFixedTerms;
+  private volatile @Nullable QueryTrees trees;
 
   /** {@code original} is the query of which this is a variant, if any. */
   PreparedQuery(
@@ -108,6 +111,25 @@ public final class PreparedQuery {
 
   PlanCache getPlans() {
     return plans;
+  }
+
+  TermBatch getFixedTerms() {
+    return fixedTerms;
+  }
+
+  /** Returns the IDs of {@link #getFixedTerms}, once a run has found all of them in the store. */
+  long @Nullable [] getFixedIds() {
+    return original != null ? original.fixedIds : fixedIds;
+  }
+
+  /** Returns the fetch trees. {@code isLiteral} tests the constant operands of one execution. */
+  QueryTrees getTrees(IntPredicate isLiteral) {
+    QueryTrees current = trees;
+    if (current == null) {
+      current = new QueryTrees(query, isLiteral);
+      trees = current;
+    }
+    return current;
   }
 
   /** Returns the IDs of the parameters and then of the other constants. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.context.ReadCopies;
+import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.access.ClusterSource;
@@ -39,6 +40,7 @@ import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.distributed.StageServer;
 import org.nunatak.query.execution.Bindings;
+import org.nunatak.query.fetch.QueryTrees;
 import org.nunatak.query.planner.PlanCache;
 import org.nunatak.query.planner.RankedSearchPlanner;
 import org.nunatak.query.planner.Statistics;
@@ -53,6 +55,8 @@ import org.nunatak.query.text.TextSearch;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.ThreadClass;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
 
 /**
  * Plans and runs queries at snapshots, and answers the reads of other nodes' queries. Thread-safe.
@@ -194,6 +198,32 @@ public final class QueryEngine implements AutoCloseable {
         algebra,
         query -> new PlanCache(query, statistics, rowCountAdjuster, memoryLimits.heapByteLimit()),
         null);
+  }
+
+  /**
+   * Resolves the constants of {@code query} in {@code terms}, if that takes a round, and meanwhile
+   * starts its lookups. Returns the source that receives their rows, or null.
+   *
+   * @param recorder receives the absent terms that the dictionary of {@code terms} has not seen
+   */
+  public @Nullable StatementSource startLookups(
+      PreparedQuery query,
+      TermBatch parameters,
+      Snapshot snapshot,
+      QueryTerms terms,
+      @Nullable ReadRecorder recorder) {
+    TermResolver resolver = gateway.getTermResolver();
+    if (resolver.getRowTerms().isLexiconLocal()
+        || !ConstantLookup.isApplicable(query, parameters)) {
+      return null;
+    }
+    ConstantLookup lookup = new ConstantLookup(query, parameters, resolver);
+    if (!lookup.needsRound()) {
+      return null;
+    }
+    StatementSource source = openSource(snapshot, terms.getDeadline());
+    lookup.resolveConstants(source, terms, recorder);
+    return source;
   }
 
   /** Runs a query to its end. A long one calls {@code sink} on other threads. */
@@ -363,6 +393,11 @@ public final class QueryEngine implements AutoCloseable {
   @VisibleForTesting
   PlannedQuery planQuery(PreparedQuery query, QueryRequest request, NestedRunner runner) {
     Bindings bindings = bindRequest(query, request);
+    if (!bindings.source().isLocal()) {
+      QueryTrees trees =
+          query.getTrees(operand -> TermIds.isLiteral(bindings.getConstant(operand)));
+      bindings.source().startFetch(trees.createTasks(bindings.constants()));
+    }
     for (RankedSearch search : query.getQuery().symbols().getRankedSearches()) {
       planSearch(search, query, request, bindings, runner);
     }
@@ -393,7 +428,10 @@ public final class QueryEngine implements AutoCloseable {
 
   private Bindings bindRequest(PreparedQuery query, QueryRequest request) {
     long[] constants = query.resolveConstants(request.parameterIds(), request.terms());
-    StatementSource source = openSource(request.snapshot(), request.terms().getDeadline());
+    StatementSource source =
+        request.source() != null
+            ? request.source()
+            : openSource(request.snapshot(), request.terms().getDeadline());
     // A source of columns has only the predicates of its query, which a shared cache must not keep.
     source =
         request.pendingCommits() != null

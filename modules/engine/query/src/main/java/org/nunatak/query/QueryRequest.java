@@ -5,6 +5,7 @@ import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.access.ChangeLog;
+import org.nunatak.query.access.StatementSource;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -16,6 +17,7 @@ import org.nunatak.runtime.StoreException;
  * @param overlay the changes that the transaction has not yet committed, if any
  * @param pendingCommits present if the transaction is part of a chain
  * @param readRecorder present if the transaction must be checked against what it reads
+ * @param source the result of {@link QueryEngine#startLookups}
  */
 public record QueryRequest(
     Snapshot snapshot,
@@ -26,7 +28,8 @@ public record QueryRequest(
     ChangeLog.@Nullable Overlay overlay,
     @Nullable PendingCommits pendingCommits,
     ServiceHandler serviceHandler,
-    @Nullable ReadRecorder readRecorder) {
+    @Nullable ReadRecorder readRecorder,
+    @Nullable StatementSource source) {
   /** Creates a request outside any transaction. */
   public QueryRequest(
       Snapshot snapshot,
@@ -35,7 +38,17 @@ public record QueryRequest(
       QueryDataset dataset,
       GraphScope readableGraphs,
       ServiceHandler serviceHandler) {
-    this(snapshot, terms, parameterIds, dataset, readableGraphs, null, null, serviceHandler, null);
+    this(
+        snapshot,
+        terms,
+        parameterIds,
+        dataset,
+        readableGraphs,
+        null,
+        null,
+        serviceHandler,
+        null,
+        null);
   }
 
   /** Returns whether the query may see terms that are newer than its snapshot. */

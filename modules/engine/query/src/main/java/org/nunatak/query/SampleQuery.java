@@ -109,6 +109,7 @@ final class SampleQuery implements ResultSink {
         outer.overlay(),
         outer.pendingCommits(),
         outer.serviceHandler(),
+        null,
         null);
   }
 

@@ -3,7 +3,10 @@ package org.nunatak.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,9 +24,12 @@ import org.apache.jena.query.QueryFactory;
 import org.apache.jena.sparql.algebra.Algebra;
 import org.apache.jena.sparql.core.Quad;
 import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.commit.Transaction;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.ClusterSettings;
@@ -30,6 +37,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.query.table.MemoryLimits;
+import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
@@ -50,6 +58,7 @@ final class EngineCluster implements AutoCloseable {
   private volatile LongUnaryOperator rowCountDistortion = LongUnaryOperator.identity();
   private Gateway gateway;
   private int coordinatorIndex;
+  private volatile IntSupplier forwardedCopyCount = () -> 1;
 
   EngineCluster(Path directory, int nodeCount, long heapByteLimit, long spillByteLimit) {
     this(directory, nodeCount, 4L << 30, heapByteLimit, spillByteLimit);
@@ -64,13 +73,65 @@ final class EngineCluster implements AutoCloseable {
       memories.add(cluster.getGateway(index).getMemory());
       engines.add(
           new QueryEngine(
-              cluster.getGateway(index),
+              interceptForwardedReads(cluster.getGateway(index)),
               new MemoryLimits(heapByteLimit, spillByteLimit, directory.resolve("spill")),
               rowCount -> rowCountDistortion.applyAsLong(rowCount)));
     }
     coordinatorIndex = nodeCount - 1;
     gateway = cluster.getGateway(coordinatorIndex);
     cluster.waitUntilSettled();
+  }
+
+  /** Sends each one-way message of a fetch tree as many times as {@code copyCount} returns. */
+  void setForwardedCopyCount(IntSupplier copyCount) {
+    forwardedCopyCount = copyCount;
+  }
+
+  private Gateway interceptForwardedReads(Gateway node) {
+    return Reflection.newProxy(
+        Gateway.class,
+        (_, method, arguments) ->
+            method.getName().equals("registerForwardedReads")
+                ? ForwardedReads.class.getConstructors()[0].newInstance(
+                    interceptMessages(node.getSnapshotPredictor().context()),
+                    arguments[0],
+                    arguments[1])
+                : invokeMethod(method, node, arguments));
+  }
+
+  private GatewayContext interceptMessages(GatewayContext context) {
+    Transport transport =
+        Reflection.newProxy(
+            Transport.class,
+            (_, method, arguments) -> {
+              Object result = null;
+              for (int count = method.getName().equals("send") ? forwardedCopyCount.getAsInt() : 1;
+                  count > 0;
+                  count--) {
+                result = invokeMethod(method, context.transport(), arguments);
+              }
+              return result;
+            });
+    return new GatewayContext(
+        context.environment(),
+        context.loop(),
+        transport,
+        context.self(),
+        context.leaderTracker(),
+        context.leader(),
+        context.peers(),
+        context.retrier(),
+        context.replica(),
+        context.copySupplier());
+  }
+
+  private static @Nullable Object invokeMethod(Method method, Object target, Object[] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException failure) {
+      throw failure.getTargetException();
+    }
   }
 
   private static ClusterSettings createSettings(int nodeCount) {

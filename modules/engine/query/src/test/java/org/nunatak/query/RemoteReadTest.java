@@ -1,6 +1,5 @@
 package org.nunatak.query;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
@@ -51,6 +52,9 @@ class RemoteReadTest {
     for (int index = 0; index < ITEM_COUNT; index++) {
       quads.add(createQuad(index, "label", createLabel(index)));
       quads.add(createQuad(index, "comment", createComment(index)));
+      if (index % 5 == 2) {
+        quads.add(createQuad(index, "tag", createItem(0)));
+      }
       // A tree with a cycle at its root, in which some nodes have a second parent.
       quads.add(createQuad(index, "parent", createItem(index == 0 ? 5 : index / 3)));
       if (index % 4 == 1) {
@@ -188,19 +192,57 @@ class RemoteReadTest {
     }
   }
 
-  @Test
-  void replicasForwardTheNextLookups() throws InterruptedException {
-    String template = "SELECT * { :item%d :next ?a . ?b :next ?a . ?b :parent ?c . ?d :parent ?c }";
-    RoundTrace.Rounds forwarded = null;
-    // Nothing is forwarded unless two groups other than the coordinator's have the keys.
-    for (int attempt = 0; attempt < 300 && forwarded == null; attempt++) {
-      Thread.sleep(attempt == 0 ? 0 : 200);
-      cluster.setCoordinator(attempt % cluster.getEngines().size());
-      forwarded = traceQueries(template, 1, 250).getRoundsByCause().get("query.forward");
+  /** {@code depth} dependent lookups take one hop each, and one more back to the coordinator. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "4 | SELECT * { :item%d :next ?a . ?b :next ?a . ?b :parent ?c . ?d :parent ?c }",
+        "3 | SELECT * { ?a :next :item%d . ?a :parent ?b OPTIONAL { ?c :next ?b } OPTIONAL { ?d :parent ?b } }",
+        "2 | SELECT * { :item%d ?p ?a . ?a :next ?b }",
+        "2 | SELECT * { ?a ?p :item%d . ?a :next ?b }",
+        "3 | SELECT * { VALUES ?a { :item%d :item5000 } { ?a :parent ?b } UNION { ?b :next ?a } ?b :parent/:next ?c }"
+      })
+  void replicasForwardTheNextLookups(int depth, String template) {
+    cluster.setCoordinator(cluster.findNodeWithFewestQueriedRanges());
+    for (int index = ITEM_COUNT - 2; index > 100; index -= 1_500) {
+      assertAgreesWithJena(template.formatted(index));
+      assertThat(countStatementRounds(template.formatted(index)))
+          .isLessThanOrEqualTo((depth + 1) / 2.0);
     }
-    assertThat(requireNonNull(forwarded).roundCount())
-        .isPositive()
-        .isLessThanOrEqualTo(forwarded.callCount() / 2.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void lostAndRepeatedMessagesChangeNoResult(int copyCount) throws InterruptedException {
+    String template =
+        "SELECT * { :item%d :next ?a . ?b :next ?a . ?b :parent ?c . ?d :next ?c . ?d :label ?e }";
+    AtomicInteger messageCount = new AtomicInteger();
+    cluster.setForwardedCopyCount(() -> messageCount.incrementAndGet() % 3 == 0 ? 1 : copyCount);
+    try {
+      // Nothing is forwarded until the balancer has spread the ranges.
+      for (int attempt = 0; attempt < 300 && messageCount.get() < 30; attempt++) {
+        Thread.sleep(attempt == 0 ? 0 : 200);
+        cluster.setCoordinator(cluster.findNodeWithFewestQueriedRanges());
+        // A plain read would show that the query has given up a task instead of repeating it.
+        assertThat(traceQueries(template, 1 + attempt, 1_500).getRoundsByCause())
+            .doesNotContainKey("query.read");
+        traceQueries("SELECT * { :item%d :parent+ ?a . ?b :next ?a }", 1 + attempt, 3_000);
+      }
+      assertThat(messageCount).hasValueGreaterThanOrEqualTo(30);
+    } finally {
+      cluster.setForwardedCopyCount(() -> 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * { ?a :tag :item0 . ?a :next ?b }",
+        "SELECT * { ?a ?p :item0 . ?a :next ?b }"
+      })
+  void continuesAfterTheFirstPageOfAHub(String query) {
+    assertAgreesWithJena(query);
   }
 
   @ParameterizedTest

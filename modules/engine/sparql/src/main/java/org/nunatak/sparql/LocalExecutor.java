@@ -93,7 +93,7 @@ final class LocalExecutor {
     InferenceCompiler.ResultWriter writer =
         (shape, runOptions, output) ->
             shape.writeResult(
-                createEvaluation(query, runOptions, snapshot, recorder),
+                createEvaluation(shape, query, runOptions, snapshot, recorder),
                 query.variableNames,
                 format,
                 output);
@@ -115,9 +115,11 @@ final class LocalExecutor {
     try (Snapshot snapshot = runner.openSnapshot(options)) {
       RoundTrace trace = new RoundTrace();
       String plan =
-          trace.traceRequest(() ->
-              findShape(query, options, snapshot)
-                  .explainPlan(createEvaluation(query, options, snapshot, null), analyze));
+          trace.traceRequest(() -> {
+            QueryShape shape = findShape(query, options, snapshot);
+            return shape.explainPlan(
+                createEvaluation(shape, query, options, snapshot, null), analyze);
+          });
       return analyze ? plan + trace.formatSummary() : plan;
     }
   }
@@ -137,6 +139,7 @@ final class LocalExecutor {
   }
 
   private Evaluation createEvaluation(
+      QueryShape shape,
       ParsedQuery query,
       RequestOptions options,
       Snapshot snapshot,
@@ -145,7 +148,7 @@ final class LocalExecutor {
         recorder == null
             ? runner.createEvaluation(snapshot, options)
             : runner.createRecordedEvaluation(snapshot, options, recorder);
-    return query.shape.bindParameters(
+    return shape.bindParameters(
         evaluation.setDataset(DatasetClause.fromOptions(options, query.shape.getDataset())),
         query.parameters);
   }

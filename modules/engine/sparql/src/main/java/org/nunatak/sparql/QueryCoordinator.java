@@ -284,8 +284,7 @@ final class QueryCoordinator {
       OptionalLong prediction =
           mayPredictSnapshot ? predictor.predictSnapshot() : OptionalLong.empty();
       CompletableFuture<Long> answer = requestCurrentTimestamp(prediction.orElse(0));
-      if (needsConstants
-          && (query.shape.hasUnresolvedConstants() || (prediction.isEmpty() && !answer.isDone()))) {
+      if (needsConstants && prediction.isEmpty() && !answer.isDone()) {
         Futures.await(services.executor().prefetchConstants(query), options.deadline());
       }
       if (prediction.isEmpty()

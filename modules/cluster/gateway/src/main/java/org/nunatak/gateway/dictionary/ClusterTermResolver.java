@@ -7,6 +7,7 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
 
 /** The {@link TermResolver} of a node. */
 public final class ClusterTermResolver implements TermResolver {
@@ -56,6 +57,20 @@ public final class ClusterTermResolver implements TermResolver {
         CompletableFuture.completedFuture(terms)
             .thenCompose(_ -> encoder.findIds(terms, RangeReader.ANY_SNAPSHOT));
     return Futures.waitAtMost(context.loop(), ids, PREFETCH_TIMEOUT);
+  }
+
+  @Override
+  public long[] findKnownIds(TermBatch terms) {
+    return encoder.findKnownIds(terms);
+  }
+
+  @Override
+  public void cacheIds(TermBatch terms, long[] ids) {
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] != TermIds.UNBOUND) {
+        mintedTerms.cacheId(terms, index, ids[index]);
+      }
+    }
   }
 
   @Override

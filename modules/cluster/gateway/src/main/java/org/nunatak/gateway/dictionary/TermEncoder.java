@@ -88,7 +88,7 @@ public final class TermEncoder {
         && unknownTerms.getCount() <= ShardedRead.SMALL_BATCH_SIZE;
   }
 
-  private long[] findKnownIds(TermBatch terms) {
+  long[] findKnownIds(TermBatch terms) {
     return encodeBatch(
             terms,
             minted ->

@@ -12,6 +12,14 @@ public interface TermResolver {
    */
   CompletableFuture<Void> prefetchIds(TermBatch terms);
 
+  /** Returns the IDs that need no message, and 0 for the other terms. */
+  long[] findKnownIds(TermBatch terms);
+
+  /**
+   * Caches the IDs that replicas have returned for minted {@code terms}, except those that are 0.
+   */
+  void cacheIds(TermBatch terms, long[] ids);
+
   CompletableFuture<long[]> internTerms(TermBatch terms);
 
   /**

@@ -1,5 +1,7 @@
 package org.nunatak.query.access;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
@@ -8,12 +10,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.ClusterSource.SpanResult;
 import org.nunatak.query.access.SpanMessages.Page;
-import org.nunatak.query.access.SpanMessages.ReadAhead;
 import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -25,7 +25,7 @@ import org.nunatak.storage.read.RunCounts;
  * names the key at which it ended, so the next one may come from another replica.
  */
 final class ClusterReader implements RowReader {
-  private static final int FIRST_PAGE_ROW_COUNT = 2048;
+  static final int FIRST_PAGE_ROW_COUNT = 2048;
   private static final int MAX_PAGE_ROW_COUNT = 65_536;
   private static final int MAX_SHORT_PREFIX_COUNT = 2048;
   private static final int MAX_PAGED_LOCAL_PREFIX_COUNT = 256;
@@ -180,8 +180,7 @@ final class ClusterReader implements RowReader {
 
   /** Patterns that describe the same subjects in different graphs read the same keys. */
   private List<SpanResult<Page>> readOrReusePages(List<Span> spans, int columnMask) {
-    Supplier<List<SpanResult<Page>>> read =
-        () -> requestPages(prefixes, spans, columnMask, star.withoutSuccessors(), false);
+    Supplier<List<SpanResult<Page>>> read = () -> requestPages(prefixes, spans, columnMask);
     return order == IndexOrder.SPO
             && prefixes.length() == 1
             && prefixes.count() <= MAX_PAGED_LOCAL_PREFIX_COUNT
@@ -214,11 +213,10 @@ final class ClusterReader implements RowReader {
    * null and leaves this reader at the start of a read of {@code probes}, with the pages that it
    * has.
    */
-  @Nullable List<Page> readInOneRound(Prefixes probes, boolean mayForward) {
+  @Nullable List<Page> readInOneRound(Prefixes probes) {
 
     List<SpanResult<Page>> results =
-        requestPages(
-            probes, source.coverPrefixes(keyspace, probes, 0), Star.COLUMN_MASK, star, mayForward);
+        requestPages(probes, source.coverPrefixes(keyspace, probes, 0), star.getColumnMask());
     if (Iterables.all(results, result -> result.value().resumeKey() == null)) {
       return Lists.transform(results, SpanResult::value);
     }
@@ -228,32 +226,35 @@ final class ClusterReader implements RowReader {
     return null;
   }
 
-  private List<SpanResult<Page>> requestPages(
-      Prefixes probes, List<Span> spans, int columnMask, Star requestedStar, boolean mayForward) {
+  /** Starts a read of one {@code prefix}, whose first rows are all columns in {@code firstPage}. */
+  void resumeRead(Prefixes prefix, Page firstPage) {
+    clearRead();
+    prefixes = prefix.copyRange(0, 1);
+    Key resumeKey = requireNonNull(firstPage.resumeKey());
+    pieces.add(new Piece(Span.of(keyspace, prefix.getStart(0), resumeKey), firstPage));
+    if (resumeKey.compareTo(prefix.getEnd(0)) < 0) {
+      source
+          .cutIntervals(keyspace, List.of(new KeyInterval(resumeKey, prefix.getEnd(0))))
+          .forEach(span -> pieces.add(new Piece(span, null)));
+    }
+    pageRowLimit = Math.max(pageRowLimit, 8 * FIRST_PAGE_ROW_COUNT);
+  }
+
+  private List<SpanResult<Page>> requestPages(Prefixes probes, List<Span> spans, int columnMask) {
     int limit = pageRowLimit + ROWS_PER_PREFIX * probes.count();
     boolean isShort =
         pageRowLimit == FIRST_PAGE_ROW_COUNT && probes.count() <= MAX_SHORT_PREFIX_COUNT;
     boolean needsTerms = isShort && source.needsTerms();
-    int hopCount = RoundTrace.getCurrentHopCount();
-    // The reply of this node takes no hop.
-    ReadAhead localReadAhead = new ReadAhead(needsTerms, null, hopCount - 1);
-    int remoteSpanCount =
-        mayForward && isShort ? source.getLocalData().countRemoteSpans(spans) : Integer.MAX_VALUE;
     return source.readSpans(
         isShort ? source.getOperations().shortRead : source.getOperations().bulkRead,
         (read, group, request) ->
-            new PageRead(source.getOperations(), read, localReadAhead).readPages(group, request),
+            new PageRead(source.getOperations(), read, needsTerms).readPages(group, request),
         spans,
         group ->
-            Request.create(probes, group, columnMask, limit, requestedStar)
-                .withOptions(
-                    probes.count() == 1 ? runFilter : null,
-                    new ReadAhead(
-                        needsTerms,
-                        group.size() >= remoteSpanCount ? source.getStars().openAddress() : null,
-                        hopCount + 1)),
+            Request.create(probes, group, columnMask, limit, star)
+                .withOptions(probes.count() == 1 ? runFilter : null, needsTerms),
         reply -> {
-          source.getStars().addReadAhead(reply);
+          source.getOperations().rowTerms.acceptAttachment(reply.terms());
           return reply.pages();
         });
   }

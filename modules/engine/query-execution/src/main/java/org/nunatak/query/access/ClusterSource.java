@@ -28,6 +28,7 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.term.TermBatch;
 
 /**
  * Reads the keys that this node serves or has copied from its own files, and the others from their
@@ -86,21 +87,17 @@ public final class ClusterSource implements StatementSource {
   }
 
   @Override
-  public RowReader openStarReader(IndexOrder order, Star star) {
+  public RowReader openStarReader(IndexOrder order, Star star, Supplier<List<FetchTree>> trees) {
     return local.findStore(order) != null
         ? openReader(order)
-        : addSampling(order, openRemoteStarReader(order, star));
+        : addSampling(
+            order, new StarReader(this, new ClusterReader(this, order, star), order, star, trees));
   }
 
   private RowReader addSampling(IndexOrder order, RowReader reader) {
     return sampler != null && sampler.isActive()
         ? new SampledReader(reader, order, sampler)
         : reader;
-  }
-
-  private RowReader openRemoteStarReader(IndexOrder order, Star star) {
-    ClusterReader reader = new ClusterReader(this, order, star);
-    return new StarReader(this, reader, order, star);
   }
 
   LastSubjectRead getLastSubjectRead() {
@@ -112,9 +109,23 @@ public final class ClusterSource implements StatementSource {
   }
 
   @Override
-  public void prefetchStars(IndexOrder order, Star star, long[] nodes) {
-    Star.Link link = new Star.Link(Star.NO_PREDICATE, order, star);
-    getStars().prefetchStars(link, local.selectRemoteNodes(link, nodes), needsTerms());
+  public void startFetch(List<FetchTree.Task> tasks) {
+    getStars().startTasks(Lists.transform(tasks, local::removeLocalLeaves), needsTerms());
+  }
+
+  /** Returns whether {@link #findIds} may be called, and can save time. */
+  public boolean canFetchFromTerms() {
+    return operations.taskRouter.isEnabled() && !local.hasCopies();
+  }
+
+  /**
+   * Looks up a few short {@code terms} that are neither inline nor templated, like a dictionary at
+   * the snapshot. The lexicon's replicas start {@code tasks}, whose nodes are indexes in {@code
+   * terms}.
+   */
+  public long[] findIds(TermBatch terms, List<FetchTree.Task> tasks) {
+    return Futures.await(
+        getStars().findIds(terms, tasks, needsTerms(), deadline.getRemaining()), deadline);
   }
 
   @Override

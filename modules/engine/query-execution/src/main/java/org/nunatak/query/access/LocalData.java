@@ -1,7 +1,7 @@
 package org.nunatak.query.access;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Keyspace;
@@ -29,6 +29,10 @@ final class LocalData {
     stores.add(new Store(replicaRead, new LocalSource(replicaRead), true));
   }
 
+  boolean hasCopies() {
+    return !copiedSpans.getSpans().isEmpty();
+  }
+
   /** Returns a store that serves all of {@code order}, or null. */
   @Nullable Store findStore(IndexOrder order) {
     for (Store store : stores) {
@@ -49,20 +53,16 @@ final class LocalData {
     return null;
   }
 
-  /** Returns those {@code nodes} of the star of {@code link} that no store serves. */
-  LongArrayList selectRemoteNodes(Star.Link link, long[] nodes) {
-    LongArrayList remoteNodes = new LongArrayList(nodes);
-    remoteNodes.removeIf(
-        (long node) -> findStore(List.of(link.star().createSpan(link.order(), node))) != null);
-    return remoteNodes;
-  }
-
-  int countRemoteSpans(List<Span> spans) {
-    int count = 0;
-    for (Span span : spans) {
-      count += findStore(List.of(span)) == null ? 1 : 0;
-    }
-    return count;
+  /** Returns {@code task} without the nodes whose stars a store serves, unless lookups follow. */
+  FetchTree.Task removeLocalLeaves(FetchTree.Task task) {
+    FetchTree tree = task.tree();
+    return tree.hasSuccessors()
+        ? task
+        : task.withNodes(
+            Arrays.stream(task.nodes())
+                .filter(
+                    node -> findStore(List.of(tree.star().createSpan(tree.order(), node))) == null)
+                .toArray());
   }
 
   /** Returns the first key after {@code key} at which copied keys start or end. */

@@ -51,7 +51,7 @@ public final class LocalSource implements StatementSource {
   }
 
   long estimateObjectCount(KeyInterval interval) {
-    return read.getView().estimatePrefixCount(IndexOrder.POS, interval, Star.TARGET_COLUMN);
+    return read.getView().estimatePrefixCount(IndexOrder.POS, interval, Star.PREFIX_LENGTH);
   }
 
   @Override

@@ -28,8 +28,8 @@ public final class OverlaySource implements StatementSource {
   }
 
   @Override
-  public void prefetchStars(IndexOrder order, Star star, long[] nodes) {
-    base.prefetchStars(order, star, nodes);
+  public void startFetch(List<FetchTree.Task> tasks) {
+    base.startFetch(tasks);
   }
 
   @Override

@@ -66,6 +66,14 @@ final class PageBuilder {
         rowCount, probe.firstIndex(), pageIndexes, Arrays.asList(pageColumns), resumeKey);
   }
 
+  int getPrefixLength() {
+    return prefixes.length();
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
   /** Returns a value of a row that {@link #readPage} has read. */
   long getValue(int row, int column) {
     return column < prefixes.length()

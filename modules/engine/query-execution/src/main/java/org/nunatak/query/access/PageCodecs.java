@@ -8,20 +8,14 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.dictionary.RowTerms;
-import org.nunatak.gateway.read.ReplyAddress;
-import org.nunatak.query.access.SpanMessages.Announcement;
-import org.nunatak.query.access.SpanMessages.Level;
 import org.nunatak.query.access.SpanMessages.Page;
 import org.nunatak.query.access.SpanMessages.Pages;
 import org.nunatak.query.access.SpanMessages.Probe;
-import org.nunatak.query.access.SpanMessages.ReadAhead;
 import org.nunatak.query.access.SpanMessages.Request;
-import org.nunatak.query.access.SpanMessages.StarRequest;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.runtime.ByteReader;
 import org.nunatak.runtime.ByteWriter;
 import org.nunatak.runtime.Codec;
-import org.nunatak.runtime.Codecs;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -35,16 +29,11 @@ final class PageCodecs {
       createCodec(PageCodecs::writeRequest, PageCodecs::readRequest);
   static final Codec<Pages> PAGES = createCodec(PageCodecs::writePages, PageCodecs::readPages);
 
-  static final Codec<StarRequest> STAR_REQUEST =
-      createCodec(PageCodecs::writeStarRequest, PageCodecs::readStarRequest);
-
-  private static final Codec<ReplyAddress> ADDRESS = Codecs.of(ReplyAddress.class);
-  private static final List<IndexOrder> ORDERS = List.of(IndexOrder.values());
   private static final int INITIAL_BYTE_COUNT = 512;
 
   private PageCodecs() {}
 
-  private static <T> Codec<T> createCodec(
+  static <T> Codec<T> createCodec(
       BiConsumer<T, ByteWriter> writer, Function<ByteReader, T> reader) {
     return new Codec<>() {
       @Override
@@ -67,7 +56,8 @@ final class PageCodecs {
     output.writeVarLong(request.limit());
     writeStar(request.star(), output);
     writeRunFilter(request.runFilter(), output);
-    writeReadAhead(request.readAhead(), output);
+    output.writeByte(request.needsTerms() ? 1 : 0);
+    writeUnusedFields(2, output);
     output.writeVarLong(request.probes().size());
     for (Probe probe : request.probes()) {
       Prefixes prefixes = probe.prefixes();
@@ -87,7 +77,9 @@ final class PageCodecs {
     int limit = (int) input.readVarLong();
     Star star = readStar(input);
     RunFilter runFilter = readRunFilter(input);
-    ReadAhead readAhead = readReadAhead(input);
+    boolean needsTerms = input.readByte() != 0;
+    var _ = input.readBytes();
+    var _ = input.readVarLong();
     Probe[] probes = new Probe[input.readCount(1)];
     for (int index = 0; index < probes.length; index++) {
       int firstIndex = (int) input.readVarLong();
@@ -103,44 +95,7 @@ final class PageCodecs {
       }
       probes[index] = new Probe(firstIndex, new Prefixes(columns, length, count));
     }
-    return new Request(Arrays.asList(probes), columnMask, limit, star, runFilter, readAhead);
-  }
-
-  private static void writeReadAhead(ReadAhead readAhead, ByteWriter output) {
-    output.writeByte(readAhead.needsTerms() ? 1 : 0);
-    output.writeBytes(
-        readAhead.address() == null ? new byte[0] : ADDRESS.encode(readAhead.address()));
-    output.writeVarLong(readAhead.hopCount());
-  }
-
-  private static ReadAhead readReadAhead(ByteReader input) {
-    boolean needsTerms = input.readByte() != 0;
-    byte[] address = input.readBytes();
-    return new ReadAhead(
-        needsTerms,
-        address.length == 0 ? null : ADDRESS.decode(address),
-        (int) input.readVarLong());
-  }
-
-  private static void writeStarRequest(StarRequest request, ByteWriter output) {
-    output.writeByte(request.order().ordinal());
-    writeStar(request.star(), output);
-    output.writeLongs(request.nodes());
-    output.writeLongs(request.visitedNodes());
-    output.writeByte(request.needsTerms() ? 1 : 0);
-    output.writeByte(request.mayForward() ? 1 : 0);
-    output.writeVarLong(request.hopCount());
-  }
-
-  private static StarRequest readStarRequest(ByteReader input) {
-    return new StarRequest(
-        ORDERS.get(input.readByte()),
-        readStar(input),
-        input.readLongs(),
-        input.readLongs(),
-        input.readByte() != 0,
-        input.readByte() != 0,
-        (int) input.readVarLong());
+    return new Request(Arrays.asList(probes), columnMask, limit, star, runFilter, needsTerms);
   }
 
   private static void writeRunFilter(@Nullable RunFilter filter, ByteWriter output) {
@@ -166,32 +121,34 @@ final class PageCodecs {
         new GraphSet(input.readByte() == 0 ? null : input.readLongs(), includesDefaultGraph));
   }
 
-  private static void writeStar(Star star, ByteWriter output) {
-    output.writeLongs(star.predicates());
-    output.writeLongs(star.followedPredicates());
-    output.writeByte(star.decodesNodes() ? 1 : 0);
-    output.writeLongs(star.decodedPredicates());
-    output.writeVarLong(star.links().size());
-    for (Star.Link link : star.links()) {
-      output.writeVarLong(link.predicate());
-      output.writeByte(link.order().ordinal());
-      writeStar(link.star(), output);
+  /** Writes empty values for the fields with which cluster version 5 forwarded lookups. */
+  private static void writeUnusedFields(int count, ByteWriter output) {
+    for (int index = 0; index < count; index++) {
+      output.writeVarLong(0);
     }
   }
 
-  private static Star readStar(ByteReader input) {
-    return new Star(
-        input.readLongs(),
-        input.readLongs(),
-        input.readByte() != 0,
-        input.readLongs(),
-        readList(
-            input,
-            () ->
-                new Star.Link(input.readVarLong(), ORDERS.get(input.readByte()), readStar(input))));
+  private static void writeStar(Star star, ByteWriter output) {
+    output.writeLongs(star.predicates());
+    writeUnusedFields(1, output);
+    output.writeByte(star.decodesNodes() ? 1 : 0);
+    output.writeLongs(star.decodedPredicates());
+    writeUnusedFields(1, output);
   }
 
-  private static <T> List<T> readList(ByteReader input, Supplier<T> readElement) {
+  private static Star readStar(ByteReader input) {
+    Star star =
+        new Star(input.readLongs(), input.readLongs(), input.readByte() != 0, input.readLongs());
+    // Skips the linked stars of cluster version 5.
+    for (int count = input.readCount(1); count > 0; count--) {
+      var _ = input.readVarLong();
+      var _ = input.readByte();
+      var _ = readStar(input);
+    }
+    return star;
+  }
+
+  static <T> List<T> readList(ByteReader input, Supplier<T> readElement) {
     int count = input.readCount(1);
     List<T> elements = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
@@ -205,60 +162,38 @@ final class PageCodecs {
     for (Page page : pages.pages()) {
       writePage(page, output);
     }
-    output.writeVarLong(pages.levels().size());
-    for (Level level : pages.levels()) {
-      output.writeByte(level.order().ordinal());
-      output.writeLongs(level.predicates());
-      output.writeLongs(level.nodes());
-      writePage(level.page(), output);
-    }
-    output.writeVarLong(pages.announcements().size());
-    for (Announcement announcement : pages.announcements()) {
-      output.writeSignedVarLong(announcement.ticket());
-      output.writeSignedVarLong(announcement.replicaId());
-      output.writeByte(announcement.order().ordinal());
-      output.writeLongs(announcement.predicates());
-      output.writeLongs(announcement.nodes());
-    }
-    TermBatch terms = pages.terms().terms();
-    output.writeLongs(pages.terms().ids());
-    output.writeInts(terms.offsets());
-    output.writeBytes(terms.data());
-    output.writeVarLong(pages.arrivalHop());
+    writeUnusedFields(2, output);
+    writeAttachment(pages.terms(), output);
+    writeUnusedFields(1, output);
   }
 
   private static Pages readPages(ByteReader input) {
     List<Page> pages = readList(input, () -> readPage(input));
-    List<Level> levels =
-        readList(
-            input,
-            () ->
-                new Level(
-                    ORDERS.get(input.readByte()),
-                    input.readLongs(),
-                    input.readLongs(),
-                    readPage(input)));
-    List<Announcement> announcements =
-        readList(
-            input,
-            () ->
-                new Announcement(
-                    input.readSignedVarLong(),
-                    input.readSignedVarLong(),
-                    ORDERS.get(input.readByte()),
-                    input.readLongs(),
-                    input.readLongs()));
-    long[] termIds = input.readLongs();
-    int[] termOffsets = input.readInts();
-    return new Pages(
-        pages,
-        levels,
-        announcements,
-        new RowTerms.Attachment(termIds, new TermBatch(input.readBytes(), termOffsets)),
-        (int) input.readVarLong());
+    var _ = input.readVarLong();
+    var _ = input.readVarLong();
+    return new Pages(pages, readAttachment(input));
   }
 
-  private static void writePage(Page page, ByteWriter output) {
+  static void writeAttachment(RowTerms.Attachment attachment, ByteWriter output) {
+    output.writeLongs(attachment.ids());
+    writeTerms(attachment.terms(), output);
+  }
+
+  static RowTerms.Attachment readAttachment(ByteReader input) {
+    return new RowTerms.Attachment(input.readLongs(), readTerms(input));
+  }
+
+  static void writeTerms(TermBatch terms, ByteWriter output) {
+    output.writeInts(terms.offsets());
+    output.writeBytes(terms.data());
+  }
+
+  static TermBatch readTerms(ByteReader input) {
+    int[] offsets = input.readInts();
+    return new TermBatch(input.readBytes(), offsets);
+  }
+
+  static void writePage(Page page, ByteWriter output) {
     output.writeVarLong(page.rowCount());
     output.writeVarLong(page.firstIndex());
     output.writeInts(page.prefixIndexes());
@@ -269,7 +204,7 @@ final class PageCodecs {
     output.writeLongs(resumeKey == null ? Buffers.NO_LONGS : Keys.toArray(resumeKey));
   }
 
-  private static Page readPage(ByteReader input) {
+  static Page readPage(ByteReader input) {
     int rowCount = (int) input.readVarLong();
     int firstIndex = (int) input.readVarLong();
     int[] prefixIndexes = input.readInts();

@@ -3,6 +3,7 @@ package org.nunatak.query.access;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -45,13 +46,13 @@ public final class RecordingSource implements StatementSource {
   }
 
   @Override
-  public RowReader openStarReader(IndexOrder order, Star star) {
-    return new RecordingReader(base.openStarReader(order, star), order, listener);
+  public RowReader openStarReader(IndexOrder order, Star star, Supplier<List<FetchTree>> trees) {
+    return new RecordingReader(base.openStarReader(order, star, trees), order, listener);
   }
 
   @Override
-  public void prefetchStars(IndexOrder order, Star star, long[] nodes) {
-    base.prefetchStars(order, star, nodes);
+  public void startFetch(List<FetchTree.Task> tasks) {
+    base.startFetch(tasks);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.nunatak.query.access;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.protocol.GraphScope;
@@ -50,13 +51,13 @@ public final class RestrictedSource implements StatementSource {
   }
 
   @Override
-  public RowReader openStarReader(IndexOrder order, Star star) {
-    return new RestrictedReader(base.openStarReader(order, star), order, filter, deadline);
+  public RowReader openStarReader(IndexOrder order, Star star, Supplier<List<FetchTree>> trees) {
+    return new RestrictedReader(base.openStarReader(order, star, trees), order, filter, deadline);
   }
 
   @Override
-  public void prefetchStars(IndexOrder order, Star star, long[] nodes) {
-    base.prefetchStars(order, star, nodes);
+  public void startFetch(List<FetchTree.Task> tasks) {
+    base.startFetch(tasks);
   }
 
   @Override

@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.dictionary.RowTerms;
-import org.nunatak.gateway.read.ReplyAddress;
 import org.nunatak.protocol.Span;
-import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 
 /** The messages that read statements from the replicas of spans. */
@@ -28,6 +26,7 @@ final class SpanMessages {
    * @param columnMask the bit set of the key columns to return
    * @param limit the most rows in all pages together, or the most sample keys per span
    * @param runFilter lets the pages of a read with one prefix omit rows
+   * @param needsTerms whether the coordinator would have to ask other nodes for the terms of rows
    */
   record Request(
       List<Probe> probes,
@@ -35,13 +34,13 @@ final class SpanMessages {
       int limit,
       Star star,
       @Nullable RunFilter runFilter,
-      ReadAhead readAhead) {
+      boolean needsTerms) {
     Request(List<Probe> probes, int columnMask, int limit, Star star) {
-      this(probes, columnMask, limit, star, null, ReadAhead.NONE);
+      this(probes, columnMask, limit, star, null, false);
     }
 
-    Request withOptions(@Nullable RunFilter newRunFilter, ReadAhead newReadAhead) {
-      return new Request(probes, columnMask, limit, star, newRunFilter, newReadAhead);
+    Request withOptions(@Nullable RunFilter newRunFilter, boolean newNeedsTerms) {
+      return new Request(probes, columnMask, limit, star, newRunFilter, newNeedsTerms);
     }
 
     static Request create(
@@ -84,50 +83,8 @@ final class SpanMessages {
     }
   }
 
-  /**
-   * What a replica adds to the requested rows.
-   *
-   * @param needsTerms whether the coordinator would have to ask other nodes for their terms
-   * @param address null unless the replica may forward the lookups of other nodes' keys. Only a
-   *     step's sole replica may, because the messages of several would not be merged
-   * @param hopCount the hops from the start of the query to the replica
-   */
-  record ReadAhead(boolean needsTerms, @Nullable ReplyAddress address, int hopCount) {
-    static final ReadAhead NONE = new ReadAhead(false, null, 0);
-  }
-
-  /**
-   * A forwarded read of the stars of sorted {@code nodes}.
-   *
-   * @param visitedNodes the nodes of the star's path that earlier replicas have read
-   */
-  record StarRequest(
-      IndexOrder order,
-      Star star,
-      long[] nodes,
-      long[] visitedNodes,
-      boolean needsTerms,
-      boolean mayForward,
-      int hopCount) {}
-
-  /** All rows that the sorted {@code nodes} have with {@code predicates}. */
-  record Level(IndexOrder order, long[] predicates, long[] nodes, Page page) {}
-
-  /** Says that the reply with {@code ticket} is expected to hold such a {@link Level}. */
-  record Announcement(
-      long ticket, long replicaId, IndexOrder order, long[] predicates, long[] nodes) {}
-
-  /**
-   * One page per span, the rows of later lookups that the replica has read or forwarded, and terms.
-   *
-   * @param arrivalHop the hops from the start of the query until this reply arrives
-   */
-  record Pages(
-      List<Page> pages,
-      List<Level> levels,
-      List<Announcement> announcements,
-      RowTerms.Attachment terms,
-      int arrivalHop) {}
+  /** One page per span, and terms of their rows. */
+  record Pages(List<Page> pages, RowTerms.Attachment terms) {}
 
   /** The estimated row counts in one span of the prefixes from {@code firstIndex} on. */
   record Counts(int firstIndex, long[] rowCounts) {}

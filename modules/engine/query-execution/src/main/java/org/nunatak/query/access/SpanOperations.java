@@ -6,14 +6,11 @@ import java.util.concurrent.Executor;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RowTerms;
 import org.nunatak.gateway.read.RangeReader;
-import org.nunatak.gateway.read.ReplyAddress;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.SpanMessages.Estimates;
 import org.nunatak.query.access.SpanMessages.Pages;
-import org.nunatak.query.access.SpanMessages.ReadAhead;
 import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.query.access.SpanMessages.Samples;
-import org.nunatak.query.access.SpanMessages.StarRequest;
 import org.nunatak.query.rowterms.RowTermStore;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
@@ -24,7 +21,8 @@ public final class SpanOperations implements AutoCloseable {
   final RowTerms rowTerms;
   final RowTermStore termStore;
   final PathHints pathHints;
-  final StarForwarder forwarder;
+  final TaskRouter taskRouter;
+  final TermFetcher termFetcher;
   final RangeReader.Operation<Request, Pages> shortRead;
   final RangeReader.Operation<Request, Pages> bulkRead;
   final RangeReader.Operation<Request, Estimates> estimate;
@@ -40,7 +38,12 @@ public final class SpanOperations implements AutoCloseable {
     rowTerms = gateway.getTermResolver().getRowTerms();
     termStore = new RowTermStore(gateway, temporaryDirectory);
     pathHints = new PathHints(gateway.getMemory());
-    forwarder = new StarForwarder(gateway, pathHints, this::readStars);
+    taskRouter =
+        new TaskRouter(
+            gateway,
+            pathHints,
+            (read, address, request) -> TreeRead.answerRequest(this, read, address, request));
+    termFetcher = new TermFetcher(gateway, taskRouter);
     Executor shortExecutor = Runnable::run;
     shortRead =
         reader.register(
@@ -76,13 +79,6 @@ public final class SpanOperations implements AutoCloseable {
   }
 
   private Pages readPages(LocalRead read, List<Span> spans, Request request) {
-    return new PageRead(this, read, request.readAhead()).readPages(spans, request);
-  }
-
-  private Pages readStars(LocalRead read, ReplyAddress address, StarRequest request) {
-    ReadAhead readAhead =
-        new ReadAhead(
-            request.needsTerms(), request.mayForward() ? address : null, request.hopCount());
-    return new PageRead(this, read, readAhead).readStars(request);
+    return new PageRead(this, read, request.needsTerms()).readPages(spans, request);
   }
 }

@@ -1,17 +1,19 @@
 package org.nunatak.query.access;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.StarCache.Rows;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
 
 /**
- * Looks up nodes with known predicates. When it must ask another node, it fetches the whole {@link
- * Star}, so that all lookups of a subject, or many levels of a path, cost one message per node.
+ * Looks up nodes in the stars that the query has fetched or is fetching. For the others it starts
+ * the {@link FetchTree}s of those nodes, or reads their whole {@link Star} if no lookup follows.
  */
 final class StarReader implements RowReader {
   /** A larger batch amortizes its messages, and later filters may discard most of its subjects. */
@@ -23,6 +25,7 @@ final class StarReader implements RowReader {
 
   private final IndexOrder order;
   private final Star star;
+  private final Supplier<List<FetchTree>> trees;
   private final int nodeColumn;
   private final int predicateColumn;
   private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
@@ -36,12 +39,21 @@ final class StarReader implements RowReader {
   /** Set once a star proved too large for one page. */
   private boolean isDisabled;
 
-  /** {@code star} includes the predicate of every prefix, and no other in the POS order. */
-  StarReader(ClusterSource source, ClusterReader reader, IndexOrder order, Star star) {
+  /**
+   * {@code star} includes the predicate of every prefix, and no other in the POS order. {@code
+   * trees} supplies what the query reads from the same nodes.
+   */
+  StarReader(
+      ClusterSource source,
+      ClusterReader reader,
+      IndexOrder order,
+      Star star,
+      Supplier<List<FetchTree>> trees) {
+    this.trees = trees;
     this.source = source;
 
     this.reader = reader;
-    this.cache = source.getStars().getCache(order);
+    this.cache = source.getStars().getCache();
     this.order = order;
     this.star = star;
     nodeColumn = Star.getNodeColumn(order);
@@ -55,7 +67,7 @@ final class StarReader implements RowReader {
     rowOffset = 0;
     boolean isApplicable =
         !isDisabled
-            && newPrefixes.length() >= Star.TARGET_COLUMN
+            && newPrefixes.length() >= (star.hasAllPredicates() ? 1 : Star.PREFIX_LENGTH)
             && newPrefixes.count() > firstIndex
             && newPrefixes.count() <= MAX_PREFIX_COUNT;
     rowsByPrefix = null;
@@ -68,6 +80,18 @@ final class StarReader implements RowReader {
   public void seekIntervals(List<KeyInterval> intervals) {
     rowsByPrefix = null;
     reader.seekIntervals(intervals);
+  }
+
+  /** An object may have millions of statements, of which the replicas then skip most. */
+  @Override
+  public boolean setRunFilter(RunFilter filter) {
+    isDisabled |= order == IndexOrder.OSP;
+    return isDisabled && reader.setRunFilter(filter);
+  }
+
+  @Override
+  public void setFilterHint(long value) {
+    reader.setFilterHint(value);
   }
 
   @Override
@@ -111,70 +135,112 @@ final class StarReader implements RowReader {
   }
 
   /**
-   * Starts the read from stars, and fetches those that are not cached. Returns false if they are
-   * too large or all on this node.
+   * Starts the read from stars, and fetches those that are not cached. Returns false if {@link
+   * #reader} must read the prefixes from their start.
    */
   private boolean seekStars() {
     Rows[] found = new Rows[prefixes.count()];
     long[] missingNodes = findRows(found);
-    if (missingNodes.length > 0 && reader.readsDirectly(prefixes, prefixIndex)) {
-      return false;
-    }
-    long predicate = prefixes.columns()[predicateColumn][0];
-    int uncachedCount = missingNodes.length;
-    if (uncachedCount > 0 && source.getStars().awaitAnnouncedRows(order, predicate, missingNodes)) {
-      missingNodes = findRows(found);
-    }
-    if (missingNodes.length > 0) {
-      long[] nodes = source.getOperations().pathHints.addLikelyNodes(order, star, missingNodes);
-      if (!fetchRows(nodes, found)) {
-        isDisabled = true;
-        // If the stars have exactly the requested prefixes, the reader continues after its pages.
-        return star.predicates().length == 1
-            && prefixes.length() == Star.TARGET_COLUMN
-            && missingNodes.length == prefixes.count()
-            && nodes.length == missingNodes.length;
+    boolean isLocal = missingNodes.length > 0 && reader.readsDirectly(prefixes, prefixIndex);
+    if (missingNodes.length > 0 && !isLocal) {
+      startTrees(missingNodes);
+
+      if (source.getStars().awaitFetches(order, getPredicate(prefixIndex), missingNodes)) {
+        missingNodes = findRows(found);
       }
     }
+    traceRows(found);
+    if (isLocal || (missingNodes.length > 0 && star.hasAllPredicates())) {
+      return false;
+    }
+    for (int index = prefixIndex; index < found.length; index++) {
+      SpanMessages.Page firstPage = found[index] == null ? null : found[index].firstPage();
+      if (firstPage != null) {
+        return tryResumeRead(found[index], firstPage);
+      }
+    }
+    if (missingNodes.length > 0 && !fetchRows(missingNodes, found)) {
+      isDisabled = true;
+      // If the stars have exactly the requested prefixes, the reader continues after its pages.
+      return star.predicates().length == 1
+          && prefixes.length() == Star.PREFIX_LENGTH
+          && missingNodes.length == prefixes.count();
+    }
     rowsByPrefix = found;
-    inspectRows(found);
+    recordPathEdges(found);
     return true;
   }
 
-  /** Traces the rows of a read, learns its path edges, and starts the lookups that follow it. */
-  private void inspectRows(Rows[] found) {
+  /** Returns the predicate of a prefix, which stands for all if the star has all. */
+  private long getPredicate(int index) {
+    return star.hasAllPredicates() ? Star.NO_PREDICATE : prefixes.columns()[predicateColumn][index];
+  }
+
+  /** Starts the trees of the sorted {@code nodes}, unless one plain read does the same. */
+  private void startTrees(long[] nodes) {
+    // A lookup of a subject and an object needs few of that object's statements.
+    if (nodes.length > TreeRead.MAX_NODE_COUNT
+        || (order == IndexOrder.OSP && prefixes.length() > 1)
+        || source.getStars().hasRequested(order, getPredicate(prefixIndex), nodes)) {
+      return;
+    }
+    FetchTree ownTree = FetchTree.of(order, star);
+    List<FetchTree.Task> tasks = new ArrayList<>();
+    for (FetchTree tree : trees.get()) {
+      if (tree.order() == order
+          && !tree.star().isPath()
+          && !star.isPath()
+          && (order != IndexOrder.POS
+              || Arrays.equals(tree.star().predicates(), star.predicates()))) {
+        ownTree = ownTree.mergeTree(tree);
+      } else {
+        tasks.add(new FetchTree.Task(tree, nodes));
+      }
+    }
+    if (ownTree.hasSuccessors() || !tasks.isEmpty()) {
+      tasks.addFirst(new FetchTree.Task(ownTree, nodes));
+      source.getStars().startTasks(tasks, source.needsTerms());
+    }
+  }
+
+  /** Lets {@link #reader} continue after {@code firstPage}, if that is of the only prefix. */
+  private boolean tryResumeRead(Rows rows, SpanMessages.Page firstPage) {
+    boolean isSamePrefix =
+        prefixes.count() == 1
+            && prefixes.length() == (rows.predicates().length == 0 ? 1 : Star.PREFIX_LENGTH);
+    if (isSamePrefix) {
+      reader.resumeRead(prefixes, firstPage);
+    }
+    return isSamePrefix;
+  }
+
+  private void traceRows(Rows[] found) {
     int arrivalHop = 0;
-    for (int i = prefixIndex; i < found.length; i++) {
-      arrivalHop = Math.max(arrivalHop, found[i].arrivalHop());
+    for (Rows rows : found) {
+      arrivalHop = rows == null ? arrivalHop : Math.max(arrivalHop, rows.arrivalHop());
     }
     source.getStars().traceArrival(arrivalHop);
-    if (prefixIndex == 0 && PathHints.isApplicable(order, star, found.length)) {
-      StarTargets targets = new StarTargets(order, star);
-      for (int i = 0; i < found.length; i++) {
-        found[i].addTargetsTo(targets);
-        source
-            .getOperations()
-            .pathHints
-            .recordEdges(
-                prefixes.columns()[nodeColumn][i],
-                star,
-                targets.takePathNodes(new LongOpenHashSet(1)));
-      }
+  }
+
+  private void recordPathEdges(Rows[] found) {
+    if (prefixIndex > 0 || !PathHints.isApplicable(order, star, found.length)) {
+      return;
     }
-    // The next lookup reads one link by itself. Several would take one round each.
-    if (prefixIndex == 0 && star.links().size() > 1) {
-      StarTargets targets = new StarTargets(order, star);
-      for (Rows rows : found) {
-        rows.addTargetsTo(targets);
+    for (int index = 0; index < found.length; index++) {
+      Rows rows = found[index];
+      LongArrayList targets = new LongArrayList();
+      for (int row = rows.start(); row < rows.end(); row++) {
+        if (Longs.contains(star.followedPredicates(), rows.columns()[predicateColumn][row])) {
+          targets.add(rows.columns()[Star.getTargetColumn(order)][row]);
+        }
       }
-      for (Star.Link link : star.links()) {
-        source
-            .getStars()
-            .prefetchStars(
-                link,
-                source.getLocalData().selectRemoteNodes(link, targets.getLinkedNodes(link)),
-                source.needsTerms());
-      }
+      source
+          .getOperations()
+          .pathHints
+          .recordEdges(
+              prefixes.columns()[nodeColumn][index],
+              star,
+              Star.sortDistinct(targets.toLongArray()));
     }
   }
 
@@ -184,7 +250,10 @@ final class StarReader implements RowReader {
     LongArrayList missingNodes = new LongArrayList();
     for (int i = prefixIndex; i < found.length; i++) {
       if (found[i] == null) {
-        found[i] = cache.findRows(nodes[i], prefixes.columns()[predicateColumn][i]);
+        found[i] =
+            order == IndexOrder.SPO && !Star.canBeSubject(nodes[i])
+                ? StarCache.NO_ROWS
+                : cache.findRows(order, nodes[i], getPredicate(i));
       }
       if (found[i] == null && (missingNodes.isEmpty() || missingNodes.topLong() != nodes[i])) {
         missingNodes.add(nodes[i]);
@@ -195,8 +264,7 @@ final class StarReader implements RowReader {
 
   /** Fills the null elements of {@code found}, and returns false if one round does not suffice. */
   private boolean fetchRows(long[] nodes, Rows[] found) {
-    List<SpanMessages.Page> pages =
-        reader.readInOneRound(star.createPrefixes(order, nodes), star.hasSuccessors());
+    List<SpanMessages.Page> pages = reader.readInOneRound(star.createPrefixes(order, nodes));
     if (pages == null) {
       return false;
     }

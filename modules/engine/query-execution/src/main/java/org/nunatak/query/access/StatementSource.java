@@ -2,6 +2,7 @@ package org.nunatak.query.access;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -13,15 +14,17 @@ public interface StatementSource {
 
   RowReader openReader(IndexOrder order);
 
-  /** Opens a reader of the SPO or POS order whose prefixes have the predicates of {@code star}. */
-  default RowReader openStarReader(IndexOrder order, Star star) {
+  /**
+   * Opens a reader whose prefixes start with a node and the predicates of {@code star}.
+   *
+   * @param trees supplies what the query reads from such nodes, if they are not fetched yet
+   */
+  default RowReader openStarReader(IndexOrder order, Star star, Supplier<List<FetchTree>> trees) {
     return openReader(order);
   }
 
-  /**
-   * Starts fetching what {@link #openStarReader} would read for the sorted, distinct {@code nodes}.
-   */
-  default void prefetchStars(IndexOrder order, Star star, long[] nodes) {}
+  /** Starts fetching stars that the readers of {@link #openStarReader} are likely to need. */
+  default void startFetch(List<FetchTree.Task> tasks) {}
 
   /** Estimates the number of statements that have each of {@code prefixes}. */
   long[] estimateRowCounts(IndexOrder order, Prefixes prefixes);

@@ -64,7 +64,7 @@ public final class Symbols {
   }
 
   /** Returns the term of {@code operand}, or null for a variable or a parameter. */
-  @Nullable Node findFixedConstant(int operand) {
+  public @Nullable Node findFixedConstant(int operand) {
     return Operands.isConstant(operand) && !isParameter(operand)
         ? constants.get(Operands.getConstantIndex(operand))
         : null;

@@ -2,6 +2,7 @@ package org.nunatak.query.column;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
 import org.nunatak.gateway.context.ColumnRead;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.query.access.FetchTree;
 import org.nunatak.query.access.LocalSource;
 import org.nunatak.query.access.Prefixes;
 import org.nunatak.query.access.RowReader;
@@ -71,28 +74,42 @@ public final class ColumnSource implements StatementSource {
   }
 
   @Override
-  public RowReader openStarReader(IndexOrder order, Star star) {
+  public RowReader openStarReader(IndexOrder order, Star star, Supplier<List<FetchTree>> trees) {
+    if (order == IndexOrder.OSP) {
+      return base.openStarReader(order, star, () -> selectRemoteTrees(trees.get()));
+    }
     return new ColumnReader(
-        this,
-        order,
-        () ->
-            base.openStarReader(order, copyRead == null ? star : star.retainLinks(this::isRemote)));
+        this, order, () -> base.openStarReader(order, star, () -> selectRemoteTrees(trees.get())));
   }
 
   @Override
-  public void prefetchStars(IndexOrder order, Star star, long[] nodes) {
-    if (!isRemote(new Star.Link(Star.NO_PREDICATE, order, star))) {
-      return;
+  public void startFetch(List<FetchTree.Task> tasks) {
+    List<FetchTree.Task> remoteTasks = new ArrayList<>();
+    for (FetchTree.Task task : tasks) {
+      for (FetchTree tree : selectRemoteTrees(List.of(task.tree()))) {
+        remoteTasks.add(new FetchTree.Task(tree, selectRemoteNodes(tree, task.nodes())));
+      }
     }
-    long[] remoteNodes =
-        order == IndexOrder.SPO
-            ? nodes
-            : Arrays.stream(nodes)
-                .filter(node ->
-                    !servesObjectColumn(
-                        new Column(star.predicates()[0], Column.Kind.ONE_OBJECT, node)))
-                .toArray();
-    base.prefetchStars(order, star.retainLinks(this::isRemote), remoteNodes);
+    base.startFetch(remoteTasks);
+  }
+
+  private List<FetchTree> selectRemoteTrees(List<FetchTree> trees) {
+    return copyRead == null
+        ? trees
+        : trees.stream()
+            .filter(this::isRemote)
+            .map(tree -> tree.retainBranches(this::isRemote))
+            .toList();
+  }
+
+  private long[] selectRemoteNodes(FetchTree tree, long[] nodes) {
+    return copyRead == null || tree.order() != IndexOrder.POS
+        ? nodes
+        : Arrays.stream(nodes)
+            .filter(node ->
+                !servesObjectColumn(
+                    new Column(tree.star().predicates()[0], Column.Kind.ONE_OBJECT, node)))
+            .toArray();
   }
 
   @Override
@@ -178,9 +195,10 @@ public final class ColumnSource implements StatementSource {
     return new LocalSource(requireNonNull(copyRead));
   }
 
-  private boolean isRemote(Star.Link link) {
-    return !Arrays.stream(link.star().predicates())
-        .allMatch(predicate -> servesColumn(link.order(), predicate));
+  private boolean isRemote(FetchTree tree) {
+    long[] predicates = tree.star().predicates();
+    return predicates.length == 0
+        || !Arrays.stream(predicates).allMatch(predicate -> servesColumn(tree.order(), predicate));
   }
 
   boolean servesColumn(IndexOrder order, long predicate) {

@@ -3,6 +3,7 @@ package org.nunatak.query.operator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.access.MergingReader;
@@ -22,6 +23,7 @@ import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineDriver;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.fetch.TreeTemplate;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.SlotSet;
 import org.nunatak.storage.key.IndexOrder;
@@ -77,6 +79,7 @@ public final class LookupStep extends Step {
 
   private IndexOrder starOrder = IndexOrder.SPO;
   private @Nullable Star star;
+  private Supplier<List<TreeTemplate>> trees = List::of;
   private Demand demand = Demand.of(SlotSet.EMPTY, false);
 
   /**
@@ -143,9 +146,13 @@ public final class LookupStep extends Step {
 
   /** Returns whether {@code position} is expected to be known and the predicate is a constant. */
   boolean hasPrefix(int position) {
+    return isKnown(position) && Operands.isConstant(quad.operands()[Pattern.Quad.PREDICATE]);
+  }
+
+  /** Returns whether {@code position} is expected to be known. */
+  boolean isKnown(int position) {
     int operand = quad.operands()[position];
-    return (Operands.isConstant(operand) || boundSlots.contains(operand))
-        && Operands.isConstant(quad.operands()[Pattern.Quad.PREDICATE]);
+    return Operands.isConstant(operand) || boundSlots.contains(operand);
   }
 
   /** Spares a lookup the estimates by which it would choose the graph-first order. */
@@ -159,12 +166,9 @@ public final class LookupStep extends Step {
     star = operands;
   }
 
-  IndexOrder getStarOrder() {
-    return starOrder;
-  }
-
-  @Nullable Star getStar() {
-    return star;
+  /** Sets what the query reads from the nodes of this lookup, for those that are not fetched. */
+  void setTrees(Supplier<List<TreeTemplate>> templates) {
+    trees = templates;
   }
 
   void setKeyedScan(KeyedScan newKeyedScan) {
@@ -182,7 +186,10 @@ public final class LookupStep extends Step {
     }
     return star == null || path.order() != starOrder
         ? source.openReader(path.order())
-        : source.openStarReader(starOrder, star.resolveOperands(bindings::getConstant));
+        : source.openStarReader(
+            starOrder,
+            star.resolveOperands(bindings::getConstant),
+            () -> TreeTemplate.resolveTrees(trees.get(), bindings.constants()));
   }
 
   @Override

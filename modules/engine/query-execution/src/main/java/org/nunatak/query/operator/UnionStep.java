@@ -48,18 +48,11 @@ public final class UnionStep extends Step {
                 : writer.pushRows(batch, Batch.ALL_ROWS, batch.getRowCount());
     Operator[] chains = new Operator[branches.size()];
     Arrays.setAll(chains, i -> driver.createChain(branches.get(i), collector));
-    BranchPrefetcher prefetcher =
-        driver.getBindings().source().isLocal() || driver.getExecution().getPlanPart().isStage()
-            ? null
-            : new BranchPrefetcher(driver.getBindings(), branches);
     Operator union =
         batch -> {
           isCombining[0] = true;
           boolean needsMoreRows = true;
           for (int i = 0; i < chains.length && needsMoreRows; i++) {
-            if (prefetcher != null) {
-              prefetcher.prefetchLaterBranches(i, batch);
-            }
             needsMoreRows = chains[i].pushBatch(batch);
           }
           isCombining[0] = false;

@@ -119,7 +119,7 @@ final class Planner {
     PlanSize size =
         PlanSize.measurePipeline(pipeline, query.symbols().getSlotCount(), planner.planBytes);
     pipeline.applyDemand(Demand.of(SlotSet.of(query.resultSlots()), offset == 0 && limit == 1));
-    SubjectStars.assignStars(pipeline, SlotSet.of(query.resultSlots()));
+    SubjectStars.assignStars(pipeline, query);
 
     int batchRowLimit =
         Batch.getRowLimit(Math.max(pipeline.countColumns(), query.resultSlots().length));

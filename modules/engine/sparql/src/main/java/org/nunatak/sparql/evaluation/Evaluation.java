@@ -20,6 +20,7 @@ import org.nunatak.query.QueryRequest;
 import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.ResultSink;
 import org.nunatak.query.access.ChangeLog;
+import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.SchemaSource;
 import org.nunatak.query.table.QueryMemory;
@@ -43,6 +44,7 @@ public final class Evaluation {
   private ChangeLog.@Nullable Overlay overlay;
   private @Nullable PendingCommits pendingCommits;
   private @Nullable ReadRecorder readRecorder;
+  private @Nullable StatementSource source;
 
   Evaluation(
       QueryEngine engine,
@@ -77,6 +79,12 @@ public final class Evaluation {
     }
     terms.resolveTerms(TermShards.select(parameters, resolvedIndexes));
     return setParameterIds(terms.registerTerms(parameters));
+  }
+
+  /** See {@link QueryEngine#startLookups}. Only for a query, whose dictionary is the store's. */
+  Evaluation startLookups(PreparedQuery plan, TermBatch parameters) {
+    source = engine.startLookups(plan, parameters, snapshot, terms, readRecorder);
+    return this;
   }
 
   public Evaluation setParameterIds(long[] ids) {
@@ -220,6 +228,7 @@ public final class Evaluation {
         overlay,
         pendingCommits,
         serviceHandler,
-        readRecorder);
+        readRecorder,
+        source);
   }
 }

@@ -129,13 +129,10 @@ public final class QueryShape {
     return terms.buildView();
   }
 
-  /** Returns whether a run would look up other constants besides its parameters. */
-  public boolean hasUnresolvedConstants() {
-    return plan.getUnresolvedTerms().getCount() > 0;
-  }
-
   public Evaluation bindParameters(Evaluation evaluation, TermBatch parameters) {
-    return evaluation.setParameters(parameters, resolvedParameterIndexes);
+    return evaluation
+        .startLookups(plan, parameters)
+        .setParameters(parameters, resolvedParameterIndexes);
   }
 
   /** Returns the dataset that the query's text gives. */
