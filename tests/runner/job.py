@@ -28,10 +28,10 @@ class Job:
     name: str
     command: Sequence[str]
     working_directory: Path = PROJECT_DIRECTORY
-    core_count: int = 1
+    core_count: float = 1
     memory_gibibytes: int = 2
     niceness: int = 7
-    timeout_seconds: float = 900
+    timeout_seconds: float = 1200
     cleanup_seconds: float = 0
     prerequisite_name: str | None = None
 

@@ -17,9 +17,17 @@ from static_checks import list_check_jobs
 
 OUTPUT_DIRECTORY = PROJECT_DIRECTORY / "target/test-output"
 MIN_PROCESS_TEST_CORE_COUNT = 8
-MAX_QUICK_JOB_SECONDS = 45
-# Longer jobs that --quick runs too: queries against a reference, and commits under faults.
-QUICK_JOB_NAMES = {"java", "SparqlConformanceTest", "StoredLayoutTest"}
+MAX_QUICK_JOB_SECONDS = 30
+# Longer jobs that --quick runs too: answers against references, faults, and three real nodes.
+QUICK_JOB_NAMES = {
+    "ClusterSimulationTest#keepsAllPromisesUnderFaults#0",
+    "CommandLineTest#followsTheQuickStart",
+    "DifferentialTest#agreesWithJenaOnDenseGraph",
+    "DifferentialTest#agreesWithJenaOnLargeGraph",
+    "GraphPermissionsTest",
+    "ShaclConformanceTest",
+    "SparqlConformanceTest",
+}
 EXCERPT_LINE_COUNT = 60
 MAX_LINE_LENGTH = 300
 
@@ -43,17 +51,17 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def find_named_jobs(name: str, jobs: Sequence[Job], properties: Sequence[str]) -> list[Job]:
-    class_name, _, method_name = name.partition("#")
+    class_name, _, method_name = name.rpartition("/")[2].partition("#")
     if matching_jobs := [
         job
         for job in jobs
-        if name in (job.group, job.name, job.name.partition("#")[0], job.full_name)
+        if name in (job.group, job.full_name) or f"{job.name}#".startswith(f"{name}#")
     ]:
         return matching_jobs
     paths = [path for path in suite.list_test_sources() if path.stem == class_name]
-    if not paths:
+    if not (paths and method_name):
         sys.exit(f"bin/test: no class, module or process test is named {name!r}")
-    return [suite.create_method_job(path, method_name, properties) for path in paths]
+    return [job for path in paths for job in suite.list_method_jobs(path, method_name, properties)]
 
 
 def select_jobs(
@@ -79,6 +87,7 @@ def select_jobs(
             job
             for job in jobs
             if job.name in QUICK_JOB_NAMES
+            or job.group == "checks"
             or (job.group != "process" and durations.get(job.full_name, 0) <= MAX_QUICK_JOB_SECONDS)
         ]
     unique_jobs = {job.full_name: job for job in jobs}.values()

@@ -1,5 +1,6 @@
 """Lists the jobs that run tests. journal/test-time.md has the measurements behind them."""
 
+import dataclasses
 import functools
 import os
 import re
@@ -27,16 +28,30 @@ LONG_RUN_OPTIONS = """
 LONG_RUNNING_CLASSES = """
     ClusterSimulationTest DifferentialTest FailoverLatencyTest InferenceDifferentialTest
     RandomRecoveryTest RangeMoveTest ReplicaRepairTest UncertainOutcomeTest
+    BalancerTest DedicatedVoterPolicyTest
 """.split()
 # Each test method of these classes is a job, so that no class determines the end of the run.
 SPLIT_CLASSES = """
     AbandonedHistoryTest AdminCommandsTest ClusterSimulationTest CommandLineTest DifferentialTest
     SmallHeapTest UpgradeTest
 """.split()
+# Parameterized methods of those classes, with their parameter types and their number of jobs.
+SHARDED_METHODS = {
+    "ClusterSimulationTest#keepsAllPromisesUnderFaults": ("long", 2),
+    "DifferentialTest#agreesWithJenaOnSmallGraphs": (
+        "org.nunatak.query.distributed.DistributionMode",
+        2,
+    ),
+    "UpgradeTest#opensTheDataDirectory": ("java.nio.file.Path", 3),
+    "UpgradeTest#restoresAChainThatTheUpgradedClusterHasVerified": ("java.nio.file.Path", 3),
+}
+MAX_SHARDED_INVOCATION_COUNT = 1000
 TEST_METHOD_PATTERN = re.compile(r"\n  @(?:Parameterized)?Test\b.*?\n  void (\w+)\(", re.DOTALL)
-# The tests of this module start nodes as processes.
+# The tests of this module start nodes as processes, which lose their leader if they are starved.
 PROCESS_MODULE = "cli"
-# These process tests assert latencies of a second or less, so they get idle cores.
+# The tests of this module run in parallel.
+PARALLEL_MODULE = "placement"
+# These process tests assert latencies of a second or less, so they get idle cores and memory.
 LATENCY_TESTS = ["test_long_list_timeout", "test_saturated_link_election", "test_stalled_reads"]
 
 
@@ -57,43 +72,53 @@ def list_test_sources() -> list[Path]:
     return sorted(PROJECT_DIRECTORY.glob("modules/*/*/src/test/java/**/*Test.java"))
 
 
+def get_class_name(source_path: Path) -> str:
+    return str(source_path.with_suffix("")).rpartition("/src/test/java/")[2].replace("/", ".")
+
+
 def create_junit_job(
-    source_path: Path, name: str, filters: Sequence[str], properties: Sequence[str]
+    source_path: Path, name: str, selectors: Sequence[str], properties: Sequence[str]
 ) -> Job:
-    module_path, _, class_path = str(source_path.with_suffix("")).rpartition("/src/test/java/")
-    module_directory = Path(module_path)
+    module_directory = Path(str(source_path).rpartition("/src/test/java/")[0])
     command = [*find_isolation_prefix(), f"{JAVA_HOME}/bin/java", *JVM_OPTIONS]
     command += LONG_RUN_OPTIONS if source_path.stem in LONG_RUNNING_CLASSES else SHORT_RUN_OPTIONS
-    command += ["-cp", read_classpath(module_directory)]
-    command += [*properties, "org.junit.platform.console.ConsoleLauncher", "execute", *filters]
-    command += ["--select-class", class_path.replace("/", "."), "--reports-dir={output}"]
-    command += ["--disable-banner", "--disable-ansi-colors", "--details=summary"]
-    starts_processes = module_directory.name == PROCESS_MODULE
-    return Job(
-        module_directory.name,
-        name,
-        command,
-        module_directory,
-        core_count=2 if starts_processes else 1,
-        memory_gibibytes=3 if starts_processes else 2,
-    )
+    command += ["-cp", read_classpath(module_directory), *properties]
+    command += ["org.junit.platform.console.ConsoleLauncher", "execute", *selectors]
+    command += ["--reports-dir={output}", "--details=summary", "--disable-ansi-colors"]
+    job = Job(module_directory.name, name, command, module_directory)
+    if job.group == PROCESS_MODULE:
+        return dataclasses.replace(job, core_count=1.5, memory_gibibytes=3, niceness=2)
+    return dataclasses.replace(job, core_count=3) if job.group == PARALLEL_MODULE else job
 
 
-def create_method_job(source_path: Path, method_name: str, properties: Sequence[str]) -> Job:
-    filters = [f"--include-methodname=.*#{method_name}", "--fail-if-no-tests"]
-    return create_junit_job(source_path, f"{source_path.stem}#{method_name}", filters, properties)
+def list_method_jobs(
+    source_path: Path, method_name: str, properties: Sequence[str]
+) -> Iterator[Job]:
+    name = f"{source_path.stem}#{method_name}"
+    class_name = get_class_name(source_path)
+    if name not in SHARDED_METHODS:
+        selectors = [f"--select-class={class_name}", f"--include-methodname=.*#{method_name}"]
+        yield create_junit_job(source_path, name, [*selectors, "--fail-if-no-tests"], properties)
+        return
+    parameter_types, shard_count = SHARDED_METHODS[name]
+    method = f"method:{class_name}#{method_name}({parameter_types})"
+    for shard in range(shard_count):
+        indexes = ",".join(map(str, range(shard, MAX_SHARDED_INVOCATION_COUNT, shard_count)))
+        selectors = [f"--select-iteration={method}[{indexes}]", "--fail-if-no-tests"]
+        yield create_junit_job(source_path, f"{name}#{shard}", selectors, properties)
 
 
 def list_junit_jobs(properties: Sequence[str]) -> Iterator[Job]:
     for path in list_test_sources():
+        selectors = [f"--select-class={get_class_name(path)}"]
         if path.stem not in SPLIT_CLASSES:
-            yield create_junit_job(path, path.stem, ["--fail-if-no-tests"], properties)
+            yield create_junit_job(path, path.stem, [*selectors, "--fail-if-no-tests"], properties)
             continue
-        names = sorted(set(TEST_METHOD_PATTERN.findall(path.read_text())))
-        yield from (create_method_job(path, name, properties) for name in names)
+        for method_name in sorted(set(TEST_METHOD_PATTERN.findall(path.read_text()))):
+            yield from list_method_jobs(path, method_name, properties)
+            selectors.append(f"--exclude-methodname=.*#{method_name}")
         # This job runs any test method that the regular expression has missed.
-        filters = [f"--exclude-methodname=.*#{name}" for name in names]
-        yield create_junit_job(path, f"{path.stem}#others", filters, properties)
+        yield create_junit_job(path, f"{path.stem}#others", selectors, properties)
 
 
 def list_process_jobs() -> Iterator[Job]:
@@ -107,7 +132,7 @@ def list_process_jobs() -> Iterator[Job]:
         "process",
         "faults",
         [*find_isolation_prefix(), *fault_command],
-        core_count=8,
+        core_count=6,
         memory_gibibytes=6,
         niceness=0,
         prerequisite_name="distribution",
@@ -127,8 +152,8 @@ def create_process_test_job(name: str, group: str = "process") -> Job:
         group,
         name,
         [sys.executable, "-B", "tests/known-issues/run.py", name],
-        core_count=6 if name in LATENCY_TESTS else 2,
-        memory_gibibytes=3,
+        core_count=6 if name in LATENCY_TESTS else 1.5,
+        memory_gibibytes=10 if name in LATENCY_TESTS else 3,
         niceness=0,
         timeout_seconds=290,
         cleanup_seconds=120,
