@@ -138,6 +138,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [The whole-cluster simulation](simulation.md)
 - [Do the regression tests detect their bugs?](regression-tests.md)
 - [Are the tests as strict as they claim?](test-strictness.md)
+- [The time of the test suite](test-time.md)
 - [Checking histories from outside](history-checker.md)
 - [Checking answers while the graph changes](checked-workload.md)
 - [The layout of the source tree](source-layout.md)
