@@ -4,7 +4,7 @@
 
 [The run of 0.5.0](full-size.md) used a generator, a driver and probes that were written for it. The project's own tools could not repeat it:
 `bench` had 25 shapes, whose plans and columns every node soon had; its commits changed seven predicates, so most queries ran speculatively;
-the graph of `generate` would take about 26 bytes per triple and replica, too much for disks of 24 GiB; and the phases of a load came from method traces on one machine.
+the graph of `generate` would take about 25 bytes per triple and replica, too much for disks of 24 GiB; and the phases of a load came from method traces on one machine.
 
 ## Queries
 
@@ -33,11 +33,15 @@ Measured on one node of 0.5.0, in bytes per triple:
 | Profile | Triples | Statements | Lexicon | Sum |
 |---|---|---|---|---|
 | Standard | 20 million | 12.8 | 9.8 | 22.6 |
-| Compact | 3 million | 10.9 | 2.9 | 13.8 |
-| Compact | 24 million | 11.3 | 2.6 | 14.0 |
+| Repeated long texts, and numbered IRIs for activities and authors | 3 million | 10.9 | 2.9 | 13.8 |
+| | 24 million | 11.3 | 2.6 | 14.0 |
+| | 120 million | 11.7 | 2.3 | 14.0 |
+| **Compact**: repeated long texts, and 14 letters instead of UUIDs | 120 million | 11.8 | 4.6 | 16.4 |
 
-Each doubling adds at most one bit to an ID in each of three orders, so the compact profile should take 15 to 17.5 bytes at 12 billion. It has the same entities and edges; activities and authors have numbered IRIs,
-and each kind of long text has 1,024 values. Titles, names and the IRIs of proteins and annotations stay distinct. The price is that long texts always hit a cache of terms.
+The first variant was built on the guess that each doubling adds a bit to an ID in each of three orders, or 0.38 bytes. It adds 0.15. That graph would have been lighter than the 18 bytes of the run of 0.5.0, and its loads would have minted fewer terms.
+The compact profile should take 17.3 bytes at 12 billion on one node. On many nodes the standard profile took 6% more than its extrapolation, which suggests about 18.
+
+It has the same entities and edges as the standard one, but each kind of long text has 1,024 values. Titles, names and IRIs stay distinct. The price is that long texts always hit a cache of terms.
 
 `generate` took 0.92 µs of user time per triple, and takes 0.52 µs since it writes bytes into reused buffers (30 million triples, one run each, on a busy machine). Its output is unchanged.
 12 billion triples in 300 s on 48 machines therefore need 0.45 of each machine's 8 cores.

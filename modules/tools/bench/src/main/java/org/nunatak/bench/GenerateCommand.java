@@ -95,7 +95,7 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(
       names = "--compact",
       description =
-          "Writes more numbered IRIs and fewer distinct texts, which take less disk space in a store.")
+          "Writes shorter IRIs and fewer distinct texts, which take less disk space in a store.")
   private boolean compact;
 
   @Option(

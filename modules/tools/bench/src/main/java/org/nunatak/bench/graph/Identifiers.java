@@ -9,11 +9,9 @@ final class Identifiers {
   private Identifiers() {}
 
   static String formatIri(Kind kind, long entity, Profile profile) {
-    if (profile == Profile.COMPACT && (kind == Kind.ACTIVITY || kind == Kind.AUTHOR)) {
-      return kind.iriPrefix + (entity + 1);
-    }
+
     long hash = Hashing.mix(kind.ordinal(), entity);
-    if (kind == Kind.ACTIVITY) {
+    if (kind == Kind.ACTIVITY && profile != Profile.COMPACT) {
       return formatUuid(kind.iriPrefix, hash);
     }
     if (profile == Profile.OPAQUE || (kind.numberWidth == 0 && kind != Kind.PROTEIN)) {

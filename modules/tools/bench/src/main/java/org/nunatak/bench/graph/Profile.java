@@ -5,7 +5,7 @@ public enum Profile {
   STANDARD,
   /** No IRI is a prefix plus a number. */
   OPAQUE,
-  /** For small disks: activities and authors have numbered IRIs, and long texts repeat. */
+  /** For small disks: no IRI has a UUID, and long texts repeat. */
   COMPACT;
 
   private static final int COMPACT_TEXT_COUNT = 1 << 10;
