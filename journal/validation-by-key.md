@@ -22,4 +22,6 @@ Each batch of the log has a `ChangeSummary`: the changed predicates, and a sorte
 | Which S | The newest one. It was acknowledged or committed, so most replicas have it before a read arrives | One that is 60 to 120 ms old, which triples the window |
 | Holders of profiles | They return their reads, and the sender validates them | Their own index of changes, which is deleted |
 
-A load, a gap in the log, more than 4,096 keys in a batch and a log that is 30 ms late make the window coarser or unknown, and never wrong. Until version 6 is active, batches have only predicates.
+If the node's log has not reached T after the hedge delay of reads, it asks a follower for the missing summaries, with one call at a time for all its queries.
+
+A load, a gap in the log, more than 4,096 keys in a batch and 100 ms without the summaries make the window coarser or unknown, and never wrong. Until version 6 is active, batches have only predicates.

@@ -31,6 +31,11 @@ public interface Environment {
     return getIoExecutor();
   }
 
+  /** Returns the executor for short reads of mapped files, which may use the calling thread. */
+  default Executor getShortReadExecutor() {
+    return Runnable::run;
+  }
+
   /** Returns the executor for long work on read copies, which a stalled copy disk may block. */
   default Executor getCopyExecutor() {
     return getBackgroundExecutor();

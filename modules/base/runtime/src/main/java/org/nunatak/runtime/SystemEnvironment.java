@@ -62,6 +62,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final ThreadPoolExecutor backgroundExecutor;
   private final ThreadPoolExecutor bulkReadExecutor;
   private final ThreadPoolExecutor copyExecutor;
+  private final ThreadPoolExecutor coldReadExecutor;
   private final ReadProbe readProbe = new ReadProbe(System::nanoTime);
   private volatile CommitTimer commitTimer = CommitTimer.NONE;
   private volatile @Nullable Disk copyDisk;
@@ -89,6 +90,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     backgroundExecutor = createPool("background-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
     bulkReadExecutor = createPool("bulk-read-", IO_THREAD_COUNT, ThreadClass.BACKGROUND);
     copyExecutor = createPool("copy-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
+    coldReadExecutor =
+        createPool("cold-read-", ShortReadExecutor.THREAD_COUNT, ThreadClass.PROTOCOL);
     wakeUpDelayMeter =
         new WakeUpDelayMeter(createEventLoop("delay-meter"), WAKE_UP_SAMPLE_INTERVAL);
   }
@@ -116,6 +119,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public Executor getBulkReadExecutor() {
     return bulkReadExecutor;
+  }
+
+  @Override
+  public Executor getShortReadExecutor() {
+    return new ShortReadExecutor(PageCache::isCold, coldReadExecutor);
   }
 
   @Override
@@ -277,7 +285,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   private List<ThreadPoolExecutor> listPools() {
-    return List.of(ioExecutor, backgroundExecutor, bulkReadExecutor, copyExecutor);
+    return List.of(
+        ioExecutor, backgroundExecutor, bulkReadExecutor, copyExecutor, coldReadExecutor);
   }
 
   private ThreadPoolExecutor createPool(

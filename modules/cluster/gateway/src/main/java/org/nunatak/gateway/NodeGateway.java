@@ -62,6 +62,7 @@ public final class NodeGateway implements Gateway {
   private final GatewayContext context;
   private final long clusterId;
   private final SnapshotService snapshots;
+  private final SnapshotPredictor predictor;
   private final TimelineService timelines;
   private final AccessService access;
   private final RangeReader reader;
@@ -109,6 +110,7 @@ public final class NodeGateway implements Gateway {
             replica,
             this::getReadCopies);
     snapshots = new SnapshotService(context, maximumQueryAge);
+    predictor = new SnapshotPredictor(context);
     timelines = new TimelineService(context, snapshots);
     access = new AccessService(context, snapshots, null);
     reader = new RoutingRangeReader(context);
@@ -326,7 +328,7 @@ public final class NodeGateway implements Gateway {
 
   @Override
   public SnapshotPredictor getSnapshotPredictor() {
-    return new SnapshotPredictor(context);
+    return predictor;
   }
 
   @Override

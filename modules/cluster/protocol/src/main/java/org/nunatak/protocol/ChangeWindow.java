@@ -1,13 +1,29 @@
 package org.nunatak.protocol;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.nunatak.rpc.RpcMethod;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 
 /** An upper bound on the differences between two snapshots. */
 public record ChangeWindow(List<ChangeSummary> summaries) {
+  public static final RpcMethod<Request, ChangeWindow> METHOD =
+      RpcMethod.of("log.getChanges", Request.class, ChangeWindow.class);
+
   public static final ChangeWindow EMPTY = new ChangeWindow(List.of());
   public static final ChangeWindow UNKNOWN = new ChangeWindow(List.of(ChangeSummary.UNKNOWN));
+
+  /**
+   * Asks a voter for the committed changes after a point of the sender's log, through {@code
+   * position}.
+   */
+  public record Request(long afterPosition, long afterHash, long position) {}
+
+  /** Returns the changes of this window and of the one that follows it. */
+  public ChangeWindow appendWindow(ChangeWindow later) {
+    return new ChangeWindow(Stream.concat(summaries.stream(), later.summaries.stream()).toList());
+  }
 
   /** Returns whether both snapshots have the same statements. */
   public boolean isEmpty() {

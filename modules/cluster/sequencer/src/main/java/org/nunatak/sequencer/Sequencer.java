@@ -18,6 +18,7 @@ import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.CatalogVersion;
 import org.nunatak.protocol.ChangeMethod;
+import org.nunatak.protocol.ChangeWindow;
 import org.nunatak.protocol.ClockMethods;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.ClusterMetadata;
@@ -56,6 +57,7 @@ import org.nunatak.sequencer.committed.HistoryServer;
 import org.nunatak.sequencer.committed.RecentRecords;
 import org.nunatak.sequencer.committed.TimeIndex;
 import org.nunatak.sequencer.coordination.SnapshotHistory;
+import org.nunatak.sequencer.delivery.ChangeServer;
 import org.nunatak.sequencer.delivery.LogServer;
 import org.nunatak.sequencer.delivery.LogStreamServer;
 import org.nunatak.sequencer.delivery.VoterLog;
@@ -171,6 +173,10 @@ public final class Sequencer implements AutoCloseable {
     logServer =
         new LogServer(loop, environment.getIoExecutor(), servedLog, transport.getClusterVersion());
     tailServer = new TailServer(loop, environment.getIoExecutor(), servedLog);
+    transport.register(
+        ChangeWindow.METHOD,
+        environment.getIoExecutor(),
+        new ChangeServer(servedLog)::handleRequest);
     historyServer = new HistoryServer(environment, log, committedLog);
     registerHandlers();
   }

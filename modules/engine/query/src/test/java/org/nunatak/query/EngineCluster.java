@@ -93,7 +93,7 @@ final class EngineCluster implements AutoCloseable {
         (_, method, arguments) ->
             method.getName().equals("registerForwardedReads")
                 ? ForwardedReads.class.getConstructors()[0].newInstance(
-                    interceptMessages(node.getSnapshotPredictor().context()),
+                    interceptMessages(node.getSnapshotPredictor().getContext()),
                     arguments[0],
                     arguments[1])
                 : invokeMethod(method, node, arguments));

@@ -61,7 +61,7 @@ final class ShardedRead<Q, R> {
       @Nullable BooleanSupplier isBackground) {
     this.isBackground = isBackground == null ? () -> false : isBackground;
     this.context = context;
-    smallOperation = reader.register(method, Runnable::run, handler);
+    smallOperation = reader.registerShortRead(method, handler);
     Executor executor = context.environment().getIoExecutor();
     largeOperation = reader.register(createBulkMethod(method, ".large"), executor, handler);
     backgroundOperation =

@@ -25,7 +25,7 @@ import org.nunatak.runtime.Codecs;
  * same keys itself. Thread-safe.
  */
 public final class ForwardedReads<Q, R> {
-  /** Answers on the network thread, and only for keys that {@code read} serves. */
+  /** Answers without blocking, and only for keys that {@code read} serves. */
   public interface Handler<Q, R> {
     R handleRead(LocalRead read, ReplyAddress address, Q request);
   }
@@ -58,7 +58,7 @@ public final class ForwardedReads<Q, R> {
     this.chooser = new ReplicaChooser(context);
     this.method = method;
     this.handler = handler;
-    server = new ReadServer(context, Runnable::run);
+    server = new ReadServer(context, context.environment().getShortReadExecutor());
     lastId = new AtomicLong(context.environment().getRandom().nextLong());
 
     requestMethod =

@@ -65,4 +65,9 @@ public interface RangeReader {
    * repeated elsewhere only if its node fails or does not answer a ping.
    */
   <Q, R> Operation<Q, R> register(RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler);
+
+  /**
+   * Like {@link #register}, for reads so short that they should avoid a hand-off to another thread.
+   */
+  <Q, R> Operation<Q, R> registerShortRead(RpcMethod<Q, R> method, Handler<Q, R> handler);
 }

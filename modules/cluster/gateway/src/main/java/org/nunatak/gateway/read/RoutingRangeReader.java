@@ -29,6 +29,11 @@ public final class RoutingRangeReader implements RangeReader {
     return new RoutedOperation<>(endpoint, defaultChooser, /* hedgesImmediately= */ false);
   }
 
+  @Override
+  public <Q, R> Operation<Q, R> registerShortRead(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    return register(method, context.environment().getShortReadExecutor(), handler);
+  }
+
   private final class RoutedOperation<Q, R> implements Operation<Q, R> {
     private final ReadEndpoint<Q, R> endpoint;
     private final ReplicaChooser chooser;

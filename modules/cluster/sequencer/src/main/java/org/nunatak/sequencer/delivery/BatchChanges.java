@@ -33,19 +33,21 @@ final class BatchChanges {
         new BatchId(entries.getFirst().position(), entries.size(), entries.getLast().hash());
     Result result = lastResult;
     if (result == null || !result.batchId().equals(batchId)) {
-      result = new Result(batchId, summarizeEntries(entries));
+      result = new Result(batchId, limitToVersion(summarizeEntries(log, entries)));
       lastResult = result;
     }
     return result.changes();
   }
 
-  private ChangeSummary summarizeEntries(List<LogEntry> entries) {
-    ChangeSummary changes =
-        ChangeSummary.mergeSummaries(
-            entries.stream()
-                .filter(entry -> entry.payload().length > 0)
-                .map(entry -> log.getRecord(entry).getChanges())
-                .toList());
+  static ChangeSummary summarizeEntries(ServedLog log, List<LogEntry> entries) {
+    return ChangeSummary.mergeSummaries(
+        entries.stream()
+            .filter(entry -> entry.payload().length > 0)
+            .map(entry -> log.getRecord(entry).getChanges())
+            .toList());
+  }
+
+  private ChangeSummary limitToVersion(ChangeSummary changes) {
     return clusterVersion.getActiveVersion() >= KEY_CLUSTER_VERSION
         ? changes
         : new ChangeSummary(changes.predicates(), null);

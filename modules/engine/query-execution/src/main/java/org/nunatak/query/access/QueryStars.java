@@ -34,8 +34,11 @@ import org.nunatak.term.TermBatch;
  * repeats each late fetch, with its subtrees, on another replica. Thread-safe.
  */
 final class QueryStars implements ForwardedReads.Mailbox<Reply> {
-  /** The messages of one level of a tree. Beyond that, the coordinator merges the keys. */
-  private static final int MESSAGE_LIMIT = 16;
+  /**
+   * The messages of one level of a tree, beyond which the coordinator merges the keys. Twice as
+   * many save 3% of the rounds, for 8% more calls.
+   */
+  private static final int MESSAGE_LIMIT = 8;
 
   /** A query with more fetches is long, and their latency does not matter. */
   private static final int MAX_FETCH_COUNT = 256;

@@ -29,10 +29,7 @@ public final class SpanOperations implements AutoCloseable {
   final RangeReader.Operation<Request, Samples> sample;
   final RangeReader.Operation<Long, long[]> countObjects;
 
-  /**
-   * Registers the handlers. Bulk reads run on {@code bulkExecutor}. The others cost less than a
-   * hand-off to another thread, so they run on the thread that received them.
-   */
+  /** Registers the handlers. Bulk reads run on {@code bulkExecutor}. */
   public SpanOperations(Gateway gateway, Executor bulkExecutor, Path temporaryDirectory) {
     RangeReader reader = gateway.getRangeReader();
     rowTerms = gateway.getTermResolver().getRowTerms();
@@ -44,11 +41,9 @@ public final class SpanOperations implements AutoCloseable {
             pathHints,
             (read, address, request) -> TreeRead.answerRequest(this, read, address, request));
     termFetcher = new TermFetcher(gateway, taskRouter);
-    Executor shortExecutor = Runnable::run;
     shortRead =
-        reader.register(
+        reader.registerShortRead(
             new RpcMethod<>("query.read", PageCodecs.REQUEST, PageCodecs.PAGES, false),
-            shortExecutor,
             this::readPages);
     bulkRead =
         reader.register(
@@ -56,20 +51,17 @@ public final class SpanOperations implements AutoCloseable {
             bulkExecutor,
             this::readPages);
     estimate =
-        reader.register(
+        reader.registerShortRead(
             new RpcMethod<>(
                 "query.estimate", PageCodecs.REQUEST, Codecs.of(Estimates.class), false),
-            shortExecutor,
             SpanHandlers::estimateRowCounts);
     sample =
-        reader.register(
+        reader.registerShortRead(
             new RpcMethod<>("query.sample", PageCodecs.REQUEST, Codecs.of(Samples.class), false),
-            shortExecutor,
             SpanHandlers::sampleKeys);
     countObjects =
-        reader.register(
+        reader.registerShortRead(
             RpcMethod.of("query.countObjects", Long.class, long[].class),
-            shortExecutor,
             SpanHandlers::estimateObjectCounts);
   }
 

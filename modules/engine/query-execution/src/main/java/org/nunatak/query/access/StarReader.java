@@ -144,13 +144,14 @@ final class StarReader implements RowReader {
     boolean isLocal = missingNodes.length > 0 && reader.readsDirectly(prefixes, prefixIndex);
     if (missingNodes.length > 0 && !isLocal) {
       startTrees(missingNodes);
-
-      if (source.getStars().awaitFetches(order, getPredicate(prefixIndex), missingNodes)) {
-        missingNodes = findRows(found);
-      }
+    }
+    // A fetch of local nodes brings the announcements of the later lookups.
+    if (missingNodes.length > 0
+        && source.getStars().awaitFetches(order, getPredicate(prefixIndex), missingNodes)) {
+      missingNodes = findRows(found);
     }
     traceRows(found);
-    if (isLocal || (missingNodes.length > 0 && star.hasAllPredicates())) {
+    if (missingNodes.length > 0 && (isLocal || star.hasAllPredicates())) {
       return false;
     }
     for (int index = prefixIndex; index < found.length; index++) {

@@ -74,9 +74,8 @@ final class TaskRouter {
     rootRead =
         gateway
             .getRangeReader()
-            .register(
+            .registerShortRead(
                 new RpcMethod<>(METHOD_NAME, FetchCodecs.ROOT_REQUEST, FetchCodecs.REPLY, false),
-                Runnable::run,
                 (read, _, root) -> handler.handleRead(read, root.address(), root.request()));
   }
 

@@ -44,13 +44,12 @@ final class TermFetcher {
     termRead =
         gateway
             .getRangeReader()
-            .register(
+            .registerShortRead(
                 new RpcMethod<>(
                     "query.fetchConstants",
                     FetchCodecs.TERM_REQUEST,
                     FetchCodecs.TERM_REPLY,
                     false),
-                Runnable::run,
                 this::answerRequest);
   }
 
