@@ -1,5 +1,7 @@
 package org.nunatak.runtime;
 
+import java.util.List;
+
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,7 +22,8 @@ public final class OverloadController {
 
   private static final long INTERVAL_NANOS = INTERVAL.toNanos();
   private static final long SERVING_HOLD_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final double MIN_SERVING_REQUESTS_PER_SECOND = 10;
+  private static final long LOAD_EFFECT_NANOS = Duration.ofSeconds(2).toNanos();
+private static final double MIN_SERVING_REQUESTS_PER_SECOND = 10;
   private static final double BUSY_REQUESTS_PER_CORE_SECOND = 10;
 
   /** One slow request among this many is less than 1%. */
@@ -38,17 +41,22 @@ public final class OverloadController {
   private final int coreCount;
   private final LongAdder requestCount = new LongAdder();
   private final LongAdder slowRequestCount = new LongAdder();
+private final List<LatencyBaseline> baselines = List.of(new LatencyBaseline(0.1), new LatencyBaseline(0.01));
 
   /** No lock guards it, because a request must not wait for a preempted background thread. */
   private final AtomicReference<Signals> signals;
 
   private volatile long latencyTargetNanos = DEFAULT_LATENCY_TARGET.toNanos();
 
-  public OverloadController(LongSupplier nanoClock, int coreCount) {
+  /** The time until which latencies may reflect a load above its guaranteed rate. */
+  private volatile long loadEffectEndNanos;
+
+public OverloadController(LongSupplier nanoClock, int coreCount) {
     this.nanoClock = nanoClock;
     this.coreCount = coreCount;
     long nowNanos = nanoClock.getAsLong();
-    signals = new AtomicReference<>(new Signals(nowNanos, 0, false, 0, nowNanos));
+    loadEffectEndNanos = nowNanos;
+signals = new AtomicReference<>(new Signals(nowNanos, 0, false, 0, nowNanos));
   }
 
   /** Sets the p99 of short requests above which the node is under pressure. */
@@ -60,6 +68,9 @@ public final class OverloadController {
   public void recordRequest(long latencyNanos) {
     updateSignals();
     requestCount.increment();
+for (LatencyBaseline baseline : baselines) {
+baseline.recordRequest(latencyNanos);
+}
     if (latencyNanos > latencyTargetNanos) {
       slowRequestCount.increment();
     }
@@ -97,7 +108,18 @@ public final class OverloadController {
     return updateSignals().slowFraction;
   }
 
-  private Signals updateSignals() {
+  /** Returns whether the p90 or the p99 of requests is well above that without a load. */
+  boolean isDelayedByLoad() {
+    updateSignals();
+    return baselines.stream().anyMatch(LatencyBaseline::isExceeded);
+  }
+
+  /** Keeps the next latencies out of the baseline of {@link #isDelayedByLoad}. */
+  void recordFastLoad() {
+    loadEffectEndNanos = nanoClock.getAsLong() + LOAD_EFFECT_NANOS;
+  }
+
+private Signals updateSignals() {
     Signals previous = Objects.requireNonNull(signals.get());
     long nowNanos = nanoClock.getAsLong();
     long elapsedNanos = nowNanos - previous.endNanos;
@@ -126,6 +148,7 @@ public final class OverloadController {
     if (signals.compareAndSet(previous, next)) {
       slowRequestCount.add(-slowCount);
       requestCount.add(-totalCount);
+baselines.forEach(baseline -> baseline.finishInterval(totalCount, nowNanos - loadEffectEndNanos >= 0, latencyTargetNanos));
     }
     return next;
   }

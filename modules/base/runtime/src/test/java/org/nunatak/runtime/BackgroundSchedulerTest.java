@@ -1,5 +1,8 @@
 package org.nunatak.runtime;
 
+import java.util.function.DoubleUnaryOperator;
+import java.util.Random;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -63,6 +66,41 @@ final class BackgroundSchedulerTest {
   }
 
   @Test
+  void aLoadThatDelaysNoRequestIsNotThrottledByOtherDelays() {
+    assertThat(measureLoadCores(_ -> 0)).isGreaterThan(3);
+    assertThat(scheduler.getBudgetCores()).isLessThan(0.2);
+  }
+
+  @Test
+  void aLoadStaysNearTheRateAboveWhichItDelaysRequests() {
+    assertThat(measureLoadCores(cores -> cores > 0.5 ? 2 : 0)).isBetween(0.15, 0.55);
+  }
+
+  @Test
+  void aLoadKeepsItsGuaranteeIfAnyMoreDelaysRequests() {
+    assertThat(measureLoadCores(cores -> cores > 0.16 ? 10 : 0)).isBetween(0.02, 0.2);
+  }
+
+  /**
+   * Returns the mean cores of a load beside 100 requests per second, which take 50 ms on average without it. {@code addedDelay} maps its cores to the fraction that it adds.
+   */
+  private double measureLoadCores(DoubleUnaryOperator addedDelay) {
+    Random random = new Random(1);
+    WorkAccount account = scheduler.getAccount(WorkClass.LOAD);
+    account.setGuaranteedCores(0.02);
+    double coreSum = 0;
+    int requestCount = 20_000;
+    for (int index = -requestCount / 4; index < requestCount; index++) {
+      nowNanos += 10 * STEP_NANOS;
+      double cores = account.getAllocatedCores();
+      account.chargeNanos((long) (Math.min(cores, CORE_COUNT) * 10 * STEP_NANOS));
+      controller.recordRequest((long) (50e6 * random.nextExponential() * (1 + addedDelay.applyAsDouble(cores))));
+      coreSum += index < 0 ? 0 : cores;
+    }
+    return coreSum / requestCount;
+  }
+
+@Test
   void detectsSlowRequestsOfWhichNoIntervalHasTwo() {
     for (int index = 0; index < 200; index++) {
       nowNanos += 50 * STEP_NANOS;

@@ -55,7 +55,7 @@ import org.nunatak.storage.key.IndexOrder;
 /** One attempt of a {@link BulkLoad} to send its documents to the nodes and to commit them. */
 final class LoadAttempt implements AutoCloseable {
   private static final int MAX_READER_COUNT = 16;
-  private static final int MAX_PART_COUNT = 64;
+  private static final int MAX_PART_COUNT = 192;
 
   private static final int COUNT_ATTEMPT_LIMIT = 3;
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
@@ -113,31 +113,29 @@ final class LoadAttempt implements AutoCloseable {
                     ? endpoint
                     : endpoint.connectTo(nodeList.urls().get(index)))
             .toList();
-    preferredNodes = new ArrayList<>(nodes);
-    preferredNodes.remove(endpoint);
-    Collections.shuffle(preferredNodes);
-    preferredNodes.addFirst(endpoint);
     // These nodes are slow, or every query and commit waits for them. They parse only if no other
-    // node can.
-    List<LoadConnection> avoidedNodes =
-        nodes.size() > SessionPool.MAX_SESSION_COUNT
-            ? nodeList.logNodeIndexes().stream().map(nodes::get).toList()
-            : List.of();
-    preferredNodes.sort(Comparator.comparing(avoidedNodes::contains));
-    double nodeShare =
-        SessionPool.computeNodeShare(
-            nodes.size() - avoidedNodes.size(),
-            options.getLoaderCount(),
-            avoidedNodes.contains(endpoint));
-    int partLimit =
+    // node can, unless they are most nodes, as after the start of a cluster.
+    List<LoadConnection> avoidedNodes = nodes.size() > SessionPool.MAX_SESSION_COUNT && 2 * nodeList.logNodeIndexes().size() < nodes.size() ? nodeList.logNodeIndexes().stream().map(nodes::get).toList() : List.of();
+    preferredNodes = new ArrayList<>(nodes);
+    preferredNodes.removeAll(avoidedNodes);
+    int parsingNodeCount = preferredNodes.size();
+    if (options.membership() == null) {
+      Collections.shuffle(preferredNodes);
+    } else {
+      // Joined loaders begin at evenly spaced nodes, so that together they use all.
+      Collections.rotate(preferredNodes, -(options.membership().index() * parsingNodeCount / options.getLoaderCount()));
+    }
+    if (preferredNodes.remove(endpoint)) {
+      preferredNodes.addFirst(endpoint);
+    }
+    preferredNodes.addAll(avoidedNodes);
+int partLimit =
         Math.clamp(
             NodeMemory.getProcessHeapBytes() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
     sessions =
         new SessionPool(
             preferredNodes,
-            nodeShare,
-            partLimit,
-            options.getLoaderCount(),
+            SessionPool.computeNodeShare(parsingNodeCount, options.getLoaderCount()), Math.max(1, parsingNodeCount), partLimit, this::countBusyLoaders,
             this::stageEarly,
             warningListener);
     totals = new SendTotals(options.invalidLineOutput(), warningListener);
@@ -153,7 +151,12 @@ final class LoadAttempt implements AutoCloseable {
             sessions::cancel);
   }
 
-  Result run() throws InterruptedException {
+  /** Loaders that have parsed their input leave the guaranteed rate to the others. */
+  private int countBusyLoaders() {
+    return phase == Phase.PARSING ? Math.max(1, options.getLoaderCount() - group.getGroupState().parsedCount()) : options.getLoaderCount();
+  }
+
+Result run() throws InterruptedException {
     List<StagedData> stagedData;
     try {
       stagedData = stageInput();
@@ -448,6 +451,7 @@ final class LoadAttempt implements AutoCloseable {
       return;
     }
     retractingSession = session;
+sessions.setSoleBusySession(session);
     historySources.add(session);
     replacedGraphCount = graphIds.length;
     earlierStatementCount = 0;
@@ -464,6 +468,7 @@ final class LoadAttempt implements AutoCloseable {
               0L);
     }
     sendBlankQuads(session, matchesBlankNodes);
+sessions.setSoleBusySession(null);
   }
 
   private void sendBlankQuads(RemoteSession session, boolean matchesBlankNodes) {

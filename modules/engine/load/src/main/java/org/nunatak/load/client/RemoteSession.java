@@ -1,5 +1,7 @@
 package org.nunatak.load.client;
 
+import java.util.function.ToIntFunction;
+
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -36,7 +38,7 @@ final class RemoteSession {
   private final LoadConnection connection;
   private final LoadConnection retryingConnection;
   private final OpenedSession session;
-  private final IntSupplier loadSessionCount;
+  private final ToIntFunction<RemoteSession> loadSessionCount;
   private final BooleanSupplier hasConnectedNode;
   private final BiConsumer<RemoteSession, StoreException> lossListener;
   private final Multiset<Thread> requestThreads = ConcurrentHashMultiset.create();
@@ -49,14 +51,14 @@ final class RemoteSession {
   /**
    * Opens a session. {@code lossListener} is called at most once.
    *
-   * @param loadSessionCount estimates the sessions of the whole load
+   * @param loadSessionCount estimates the sessions with which this one shares the guaranteed rate
    * @param hasConnectedNode whether some node has contact to the cluster, so that one without is
    *     given up
    */
   RemoteSession(
       LoadConnection connection,
       long loaderId,
-      IntSupplier loadSessionCount,
+      ToIntFunction<RemoteSession> loadSessionCount,
       BooleanSupplier hasConnectedNode,
       BiConsumer<RemoteSession, StoreException> lossListener) {
     this.connection = connection;
@@ -79,8 +81,9 @@ final class RemoteSession {
     return session.sessionId();
   }
 
-  int getWorkerCount() {
-    return session.workerCount();
+/** Returns how many parts keep this session's share of its node's workers busy. */
+  int getPartLimit() {
+    return Math.min(session.workerCount(), Math.ceilDiv(session.workerCount() * 3 / 2, progress.nodeSessionCount()));
   }
 
   LoadConnection getConnection() {
@@ -162,7 +165,7 @@ final class RemoteSession {
   }
 
   LoadMethods.Poll createPoll() {
-    return new LoadMethods.Poll(getSessionId(), loadSessionCount.getAsInt());
+    return new LoadMethods.Poll(getSessionId(), loadSessionCount.applyAsInt(this));
   }
 
   private void pollUntilClosed() {

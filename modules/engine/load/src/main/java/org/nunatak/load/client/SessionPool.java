@@ -1,5 +1,7 @@
 package org.nunatak.load.client;
 
+import java.util.function.IntSupplier;
+
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,13 +32,13 @@ import org.nunatak.runtime.StoreException;
  * has each session staged after a few parts, as {@link SessionLosses} decides. Thread-safe.
  */
 final class SessionPool implements AutoCloseable {
-  /** Every session stages a segment for every range, so more of them make segments smaller. */
+  /** This many nodes parse faster than one loader can read. */
   static final int MAX_SESSION_COUNT = 16;
 
-  /** One session would double the work of a node that already parses for another loader. */
-  private static final int MIN_REDIRECTED_SESSION_COUNT = 4;
+  /** Joined loaders share each node among this many, so that a slow node delays none of them much. */
+  private static final int LOADERS_PER_NODE = 3;
 
-  private static final int BUSY_PART_COUNT = 2;
+private static final int BUSY_PART_COUNT = 2;
 
   private static final Duration NODE_RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -50,8 +52,9 @@ final class SessionPool implements AutoCloseable {
   private final List<LoadConnection> nodes;
   private final long loaderId = ThreadLocalRandom.current().nextLong(1L << 40);
   private final double nodeShare;
+private final int sessionLimit;
   private final int partLimit;
-  private final int loaderCount;
+  private final IntSupplier busyLoaderCount;
   private final Consumer<String> warningListener;
   private final Map<RemoteSession, Integer> partCounts = new LinkedHashMap<>();
   private final Map<LoadConnection, Long> failureNanos = new HashMap<>();
@@ -60,27 +63,27 @@ final class SessionPool implements AutoCloseable {
   private final SessionLosses<RemoteSession> losses = new SessionLosses<>();
   private final Consumer<RemoteSession> sessionStager;
   private int stagingSessionCount;
+private volatile @Nullable RemoteSession soleBusySession;
   private String lastFailure = "";
   private @Nullable StoreException diskSpaceFailure;
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
   private CompletableFuture<Void> nextLoss = new CompletableFuture<>();
 
   /**
-   * Prefers earlier {@code nodes}, and has at most {@code partLimit} parts in flight. {@code
-   * sessionStager} stages a full session, on a thread of its own.
-   */
+   * Prefers earlier {@code nodes}, and has at most {@code sessionLimit} open sessions and {@code partLimit} parts in flight. {@code
+   * sessionStager} stages a full session, on a thread of its own. {@code busyLoaderCount} estimates the loaders that share the guaranteed rate now.
+ */
   SessionPool(
       List<LoadConnection> nodes,
       double nodeShare,
-      int partLimit,
-      int loaderCount,
-      Consumer<RemoteSession> sessionStager,
+      int sessionLimit, int partLimit, IntSupplier busyLoaderCount, Consumer<RemoteSession> sessionStager,
       Consumer<String> warningListener) {
     this.sessionStager = sessionStager;
     this.nodes = nodes;
     this.nodeShare = nodeShare;
+this.sessionLimit = sessionLimit;
     this.partLimit = partLimit;
-    this.loaderCount = loaderCount;
+    this.busyLoaderCount = busyLoaderCount;
     this.warningListener = warningListener;
   }
 
@@ -95,13 +98,13 @@ final class SessionPool implements AutoCloseable {
       List<RemoteSession> sessions =
           partCounts.keySet().stream().filter(RemoteSession::acceptsParts).toList();
       RemoteSession leastLoaded =
-          sessions.stream().min(Comparator.comparingInt(this::getPartCount)).orElse(null);
-      if (leastLoaded == null || getPartCount(leastLoaded) >= BUSY_PART_COUNT) {
+          sessions.stream().min(Comparator.comparingDouble(session -> (double) getPartCount(session) / session.getPartLimit())).orElse(null);
+      if (leastLoaded == null || getPartCount(leastLoaded) >= Math.min(BUSY_PART_COUNT, leastLoaded.getPartLimit())) {
         startOpening(sessions);
       }
       if (leastLoaded != null) {
         lastAvailableNanos = System.nanoTime();
-        if (getPartCount(leastLoaded) < leastLoaded.getWorkerCount()
+        if (getPartCount(leastLoaded) < leastLoaded.getPartLimit()
             && getTotalPartCount() < partLimit
             && stagingSessionCount < MAX_SESSION_COUNT) {
           if (weight > 0 && losses.addPart(leastLoaded)) {
@@ -202,7 +205,7 @@ final class SessionPool implements AutoCloseable {
   private void startOpening(List<RemoteSession> sessions) {
     long now = System.nanoTime();
     if (openingNanos.values().stream().anyMatch(start -> now - start < OPENING_DELAY.toNanos())
-        || !needsSession(sessions.stream().map(RemoteSession::getProgress).toList(), nodeShare)) {
+        || sessions.size() >= sessionLimit || !needsSession(sessions.stream().map(RemoteSession::getProgress).toList(), nodeShare)) {
       return;
     }
     Set<LoadConnection> usedNodes =
@@ -223,20 +226,17 @@ final class SessionPool implements AutoCloseable {
         });
   }
 
-  /** Returns the number of nodes for one loader, which {@code isRedirected} from its endpoint. */
-  static double computeNodeShare(int parsingNodeCount, int loaderCount, boolean isRedirected) {
-    return Math.max(
-        (double) parsingNodeCount / loaderCount, isRedirected ? MIN_REDIRECTED_SESSION_COUNT : 0);
+/** Returns the number of nodes whose whole capacity one loader would get in an even division. */
+  static double computeNodeShare(int parsingNodeCount, int loaderCount) {
+    return (double) parsingNodeCount / loaderCount;
   }
 
   /**
-   * Returns whether a loader has fewer sessions than its share of the nodes, or gets under half of
-   * that share because its nodes serve other sessions.
+   * Returns whether a loader has too few sessions to share its nodes with others, or gets under half of its share because they serve more sessions than that.
    */
   static boolean needsSession(List<SessionProgress> sessions, double nodeShare) {
     return sessions.size() < MAX_SESSION_COUNT
-        && (sessions.size() < nodeShare
-            || sessions.stream().mapToDouble(session -> 1.0 / session.nodeSessionCount()).sum()
+        && (sessions.size() < LOADERS_PER_NODE * nodeShare || sessions.stream().mapToDouble(session -> 1.0 / session.nodeSessionCount()).sum()
                 < nodeShare / 2);
   }
 
@@ -246,7 +246,7 @@ final class SessionPool implements AutoCloseable {
           new RemoteSession(
               node,
               loaderId,
-              () -> loaderCount * countUnstagedSessions(),
+              this::estimateRateSharers,
               this::hasConnectedNode,
               this::recordLoss);
       if (!addSession(session)) {
@@ -262,8 +262,13 @@ final class SessionPool implements AutoCloseable {
     }
   }
 
-  private int countUnstagedSessions() {
-    return (int) listSessions().stream().filter(session -> session.getStagedData() == null).count();
+private int estimateRateSharers(RemoteSession session) {
+    return busyLoaderCount.getAsInt() * (session.equals(soleBusySession) ? 1 : (int) listSessions().stream().filter(other -> other.getStagedData() == null).count());
+  }
+
+  /** Gives this loader's whole share of the guaranteed rate to {@code session}, or with null divides it again. */
+  void setSoleBusySession(@Nullable RemoteSession session) {
+    soleBusySession = session;
   }
 
   /** While the whole cluster is unavailable, the sessions keep their parts and wait. */

@@ -110,8 +110,7 @@ public final class LoadMethods {
   public record OpenedSession(long sessionId, int workerCount) {}
 
   /**
-   * {@code loadSessionCount} estimates the sessions of all loaders, which share the guaranteed
-   * rate.
+   * {@code loadSessionCount} estimates the busy sessions of all loaders, which share the guaranteed rate.
    */
   public record Poll(long sessionId, int loadSessionCount) {}
 
@@ -119,7 +118,7 @@ public final class LoadMethods {
    * The row counts of a session over all index orders, and the state of its node.
    *
    * @param isPartitioned whether the node has lost contact to the cluster
-   * @param nodeSessionCount the sessions of all loaders on the node
+   * @param nodeSessionCount the sessions of all loaders that are parsing on the node, at least 1
    */
   public record SessionProgress(
       long sortedRowCount, long stagedRowCount, boolean isPartitioned, int nodeSessionCount) {}

@@ -321,7 +321,7 @@ public final class LoadService implements AutoCloseable {
   private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll, LoadUser user) {
     LoadSession session = getSession(poll.sessionId(), user);
     session.setLoadSessionCount(poll.loadSessionCount());
-    return session.getProgress(isPartitioned(), sessions.size());
+    return session.getProgress(isPartitioned(), (int) Math.max(1, sessions.values().stream().filter(LoadSession::isParsing).count()));
   }
 
   private boolean isPartitioned() {

@@ -467,7 +467,11 @@ final class LoadSession implements AutoCloseable {
     writer.setRateShare(1.0 / Math.max(1, count));
   }
 
-  void recordContact() {
+  boolean isParsing() {
+    return phase.equals("parsing");
+  }
+
+void recordContact() {
     lastContactNanos = System.nanoTime();
   }
 

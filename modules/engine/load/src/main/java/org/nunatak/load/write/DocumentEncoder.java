@@ -1,5 +1,7 @@
 package org.nunatak.load.write;
 
+import org.nunatak.runtime.WorkClass;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -50,6 +52,10 @@ public final class DocumentEncoder {
   /** A small machine in a large cluster needs this many workers to hide the lexicon's latency. */
   private static final int MIN_WORKER_LIMIT = 16;
 
+  /** Each request to the lexicon waits for the slowest of all nodes, so workers mostly wait. */
+  private static final int WORKERS_PER_CORE = 5;
+
+
   private static final int MAX_PIECES_PER_DOCUMENT = 8;
 
   /** Passes batches of parsed quads to its argument. */
@@ -94,18 +100,18 @@ public final class DocumentEncoder {
                     .getRetrier()
                     .retryBlocking(RetryPolicy.BULK, () -> dictionary.internTerms(terms)),
             () -> gateway.getClusterState().getNodes().size(),
-            gateway.getOverloadController()::isServingClients);
+            gateway.getOverloadController()::isServingClients, gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD)::getDelayNanos);
     termSource =
         (ids, count, byteLimit) ->
             gateway
                 .getRetrier()
                 .retryBlocking(RetryPolicy.BULK, () -> dictionary.getTerms(ids, count, byteLimit));
-    // Workers wait for input and for the lexicon about half of the time.
+    
     workerCount =
         Math.clamp(
             memoryByteLimit / (WORKER_BUFFER_BYTES + MIN_CACHE_BYTES),
             2,
-            Math.max(MIN_WORKER_LIMIT, 2 * Runtime.getRuntime().availableProcessors()));
+            Math.max(MIN_WORKER_LIMIT, WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors()));
     long cacheBytes =
         Math.clamp(
             memoryByteLimit / workerCount - WORKER_BUFFER_BYTES, MIN_CACHE_BYTES, MAX_CACHE_BYTES);

@@ -1,5 +1,9 @@
 package org.nunatak.load.write;
 
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
+
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -32,7 +36,9 @@ final class InternBatcher {
 
   private static final int IDLE_CONCURRENCY = 64;
 
-  private static final class Batch {
+  private static final Duration MAX_LINGER_DURATION = Duration.ofSeconds(1);
+
+private static final class Batch {
     final TermBatchBuilder terms = new TermBatchBuilder();
     final CompletableFuture<long[]> ids = new CompletableFuture<>();
   }
@@ -41,13 +47,15 @@ final class InternBatcher {
   private final IntSupplier nodeCount;
   private final Semaphore requestPermits = new Semaphore(IDLE_CONCURRENCY, true);
   private final BooleanSupplier isServingClients;
+private final LongSupplier schedulerDelayNanos;
   private @Nullable Batch openBatch;
   private int runningCount;
 
-  InternBatcher(
-      Function<TermBatch, long[]> internFunction,
+  /** {@code schedulerDelayNanos} gives the time for which the scheduler holds back encoded quads. */
+InternBatcher(Function<TermBatch, long[]> internFunction,
       IntSupplier nodeCount,
-      BooleanSupplier isServingClients) {
+      BooleanSupplier isServingClients, LongSupplier schedulerDelayNanos) {
+this.schedulerDelayNanos = schedulerDelayNanos;
     this.isServingClients = isServingClients;
     this.internFunction = internFunction;
     this.nodeCount = nodeCount;
@@ -115,6 +123,11 @@ final class InternBatcher {
   @SuppressWarnings("ReferenceEquality")
   private synchronized void awaitStart(Batch batch) throws InterruptedException {
     try {
+      // A throttled load loses nothing by collecting more terms, and sends fewer messages.
+      long endNanos = System.nanoTime() + Math.min(schedulerDelayNanos.getAsLong() / 2, MAX_LINGER_DURATION.toNanos());
+      while (openBatch == batch && endNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
+      }
       while (openBatch == batch && runningCount >= MIN_CONCURRENCY) {
         wait();
       }

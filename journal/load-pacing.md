@@ -1,0 +1,34 @@
+# The pace of a load, and its spread over the nodes
+
+## Problem
+
+On 48 machines, a night of 600 million triples took 661 s beside the working day, with half of the cores idle. Requests missed their target of 20 ms with or without the load,
+so every node held it at its share of the guaranteed rate. That share was fixed by loader: the last two got 150,000 triples/s together after 18 had finished,
+and a replacement's one reading session got an eighth. Without traffic, parsing left 43% of the cores idle, and ended with the node that had the most sessions.
+
+## When a load yields
+
+| Signal | Verdict |
+|---|---|
+| More than 1% of the requests miss the target | Before. It says nothing about the cause |
+| A guarantee per core | Not built. The night needs 20,000 triples/s per core, which is about the rate that [ruined latency on 201 machines](bulk-load.md#what-went-wrong) |
+| Idle CPU time | Not built. Commits wait behind term batches in the log and on the apply loop, however many cores are idle |
+| The p90 or the p99 exceeds its value without the load by 30% | Chosen |
+
+Each node tracks both quantiles by stochastic approximation, with two counters per quantile. A load's own budget grows by a tenth per 200 ms and falls by 15% while either is exceeded.
+The baseline also learns while the load is back at its guarantee. Otherwise traffic that begins after the load would count as its delay forever.
+
+A throttled node now collects terms for up to half of the scheduler's backlog. Each request to the lexicon sends messages to all nodes, and a message costs 215 µs on those machines.
+
+## Spreading
+
+| Change | Reason |
+|---|---|
+| Joined loaders begin at evenly spaced nodes, and each uses three times its share | With random choices of two or three nodes each, some nodes had no session and others three. A loader with a slow node could not give its parts to others. Since [the shuffle](load-shuffle.md), more sessions make no more segments |
+| A session's parts in flight are its share of the node's workers | A longer queue on a slow node is only a longer tail |
+| Five workers per core in place of two, and 192 parts per loader in place of 64 | At full size a part took about 0.6 s, of which 40 ms were CPU time. The rest is four steps in the lexicon, each of which waits for the slowest of 42 nodes |
+
+## Compaction after a night
+
+A night adds 5%, and a quiet partition was rewritten at 1/32, so each night rewrote half of the store. Rows of loads now count only toward the limit of 1/8, which is every third night.
+The price is up to two more runs without filters, and so two more seeks, in the partitions that all nights touch.
