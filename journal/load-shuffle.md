@@ -33,3 +33,17 @@ That also keeps it through a change of the leader. Receipts of consecutive segme
 **An abandoned shuffle is deleted by its successor.** Its segments carry its ID, and each source remembers which shuffles it has completed.
 
 **The wait for a minority is bounded by the time of a copy.** A replica that is left out copies all its ranges of the load, so leaving it out at once would be worse than waiting. It gets 2 s, plus 10 ms per segment, plus the time that the majority took.
+
+## Replacements
+
+One session read the whole old graph, through the network and at its share of the guaranteed rate: 99,000 statements/s on 8 local nodes beside light traffic.
+
+| Design | Verdict |
+|---|---|
+| Each task reads the old rows of its interval from a replica | Not built. Only GSPO is sorted by graph, so the other orders would scan the whole store |
+| Compare in GSPO, and sort only the difference into the other orders | Not built, though it would sort a quarter of the rows. Blank nodes are matched before the comparison, and the collision check reads the unchanged rows in SPO |
+| The loader divides the graph among its sessions | Not built. More term IDs would pass through the client, and each session would need the snapshot |
+| The session opens workers on the graph's replicas, whose runs join the shuffle | Chosen |
+
+The loader sees one session as before, which is lost if one of its workers is. Tasks omit the unchanged statements in all orders but SPO, and only if the shuffle has the whole load:
+otherwise another session's copy of such a statement would get a new version in some orders only. SPO keeps them for the collision check, so its replicas still merge a replacement.

@@ -184,6 +184,23 @@ class LsmStoreTest {
   }
 
   @Test
+  void nightlyLoadsBesideCommitsRewriteTheStoreOnlyEveryThirdNight() {
+    loadKeys(1, createKeys(0, 100_000));
+    int timestamp = 1;
+    for (int night = 1; night <= 3; night++) {
+      assertThat(store.getStatistics().compactedRowCount()).isLessThan(20_000);
+      int predicate = 100 + night;
+      loadKeys(++timestamp, IntStream.range(0, 5000).mapToObj(index -> new Key(createKeys(20 * index, 20 * index + 1).getFirst().first(), predicate, index, 0)).distinct().sorted().toList());
+      for (int second = 0; second < 30; second++) {
+        store.addVersions(StoreReads.createBatch(ORDER, new long[] {1L << 40, 1, ++timestamp, 0}, timestamp, false));
+        store.setWatermark(timestamp);
+        runMaintenance(Duration.ofSeconds(1));
+      }
+    }
+    assertThat(store.getStatistics().compactedRowCount()).isGreaterThan(100_000);
+  }
+
+@Test
   void scatteredCommitsKeepTheDepthAndTheRewrittenRowsBounded() {
     loadKeys(1, createKeys(0, 200_000));
     Random random = new Random(1);

@@ -88,7 +88,16 @@ public final class BlankQuadBuffer implements AutoCloseable {
     return otherQuads.toLongArray();
   }
 
-  private static boolean hasBlankNode(long[] quads, int quad) {
+  /** Appends those of {@code quads} that have a blank node to {@code target}. */
+  public static void selectBlankQuads(long[] quads, LongArrayList target) {
+    for (int quad = 0; quad < quads.length / WIDTH; quad++) {
+      if (hasBlankNode(quads, quad)) {
+        target.addElements(target.size(), quads, quad * WIDTH, WIDTH);
+      }
+    }
+  }
+
+private static boolean hasBlankNode(long[] quads, int quad) {
     for (int cell = quad * WIDTH; cell < (quad + 1) * WIDTH; cell++) {
       if (TermIds.isBlank(quads[cell])) {
         return true;

@@ -257,9 +257,8 @@ Result run() throws InterruptedException {
   /** Returns null if a lost session must be replaced first. */
   private @Nullable List<StagedData> stageLoad(GroupLoad load) {
     phase = Phase.STAGING;
-    stagesSeparately |=
-        sessions.stagesEarly()
-            || (options.getLoaderCount() == 1 && sessions.listSessions().size() <= 1);
+    // The rows of a single session need no shuffle with others.
+    stagesSeparately |= sessions.stagesEarly() || (options.getLoaderCount() == 1 && sessions.listSessions().size() <= 1);
     if (!stagesSeparately) {
       switch (shareSessions(load)) {
         case null -> {
@@ -293,11 +292,9 @@ Result run() throws InterruptedException {
       return group.findDecision();
     }
     CompletableFuture<?> sessionLoss = sessions.watchForLoss();
-    Map<RemoteSession, RunSetAddress> runSetsBySession = new ConcurrentHashMap<>();
+    Map<RemoteSession, List<RunSetAddress>> runSetsBySession = new ConcurrentHashMap<>();
     runOnSessions(session -> {
-      RunSetAddress address = session.shareRuns(load);
-      if (address != null) {
-        runSetsBySession.put(session, address);
+      LoadMethods.SharedSession shared = session.shareRuns(load); if (shared != null) { runSetsBySession.put(session, shared.runSets());
       }
     });
     List<RemoteSession> currentSessions = sessions.listSessions();
@@ -309,7 +306,7 @@ Result run() throws InterruptedException {
     }
     senders.forEach(DocumentSender::checkCoverage);
     senders.forEach(sender -> sender.checkPartSessions(runSetsBySession::containsKey));
-    return group.awaitDecision(List.copyOf(runSetsBySession.values()), sessionLoss);
+    return group.awaitDecision(runSetsBySession.values().stream().flatMap(List::stream).toList(), sessionLoss);
   }
 
   /** The offset is 0 for a single loader that only adds, since no node uses its term IDs. */

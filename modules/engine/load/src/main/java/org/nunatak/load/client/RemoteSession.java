@@ -119,7 +119,7 @@ final class RemoteSession {
   /**
    * Returns null if the session is lost or its node refuses, as it does before cluster version 6.
    */
-  @Nullable RunSetAddress shareRuns(GroupLoad load) {
+  LoadMethods.@Nullable SharedSession shareRuns(GroupLoad load) {
     try {
       return call(LoadMethods.SHARE_SESSION, new Staging(getSessionId(), load), _ -> {});
     } catch (StoreException _) {

@@ -84,8 +84,7 @@ public final class LoadMethods {
    * Offers the current contents of a session to the load's shuffle. Refused before cluster version
    * 6.
    */
-  public static final RpcMethod<Staging, RunSetAddress> SHARE_SESSION =
-      RpcMethod.of("share", Staging.class, RunSetAddress.class);
+  public static final RpcMethod<Staging, SharedSession> SHARE_SESSION = RpcMethod.of("share", Staging.class, SharedSession.class);
 
   public static final RpcMethod<Staging, StagedData> STAGE_SESSION =
       RpcMethod.of("stage", Staging.class, StagedData.class);
@@ -190,7 +189,9 @@ public final class LoadMethods {
 
   public record Staging(long sessionId, GroupLoad load) {}
 
-  /** Names the contents that a session had when it was shared. */
+  /** The contents that a session had when it was shared. A replacement's may be on several nodes. */
+  public record SharedSession(List<RunSetAddress> runSets) {}
+
   public record RunSetAddress(long nodeId, long runSetId) {}
 
   /** Tells a loader that has shared its sessions how to go on. */

@@ -117,8 +117,8 @@ final class GroupShuffle {
   }
 
   private void startShuffle(long loadId, Set<RunSetAddress> runSets) {
-    Shuffle started = new Shuffle(gateway, loadId, runSets);
-    shuffle = started;
+    Shuffle started = new Shuffle(gateway, loadId, runSets, /* isWholeLoad= */ true);
+shuffle = started;
     shuffledRunSets = runSets;
     CompletableFuture.supplyAsync(started::stageRows, Thread::startVirtualThread)
         .whenCompleteAsync(

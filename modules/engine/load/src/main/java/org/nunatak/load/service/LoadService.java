@@ -1,5 +1,7 @@
 package org.nunatak.load.service;
 
+import org.nunatak.load.retract.RetractionServer;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -72,7 +74,7 @@ public final class LoadService implements AutoCloseable {
   private final Duration timeout;
   private final BooleanSupplier isNodeReady;
 
-  private final GraphScanner graphScanner;
+  private final RetractionServer retractionServer;
   private final RetractionCounter retractionCounter;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -100,11 +102,12 @@ public final class LoadService implements AutoCloseable {
     this.isNodeReady = isNodeReady;
     this.writers = writers;
     signer = new LoadSigner(secret, this::getHistory);
-    this.graphScanner = graphScanner;
+    
     this.timeout = timeout;
     gateway = writers.getGateway();
     retractionCounter = new RetractionCounter(gateway);
     shuffleServer = new ShuffleServer(writers);
+retractionServer = new RetractionServer(writers, graphScanner, shuffleServer);
     groups = new LoadGroups(writers, timeout, this::isPartitioned, signer);
     bindMethods();
     timer.scheduleWithFixedDelay(
@@ -163,7 +166,6 @@ public final class LoadService implements AutoCloseable {
                 .retractGraphs(
                     signer.createEnvelopes(user).unsealGraphIds(request.graphIds()),
                     request.snapshot(),
-                    graphScanner,
                     user.access()));
     bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
     bind(LoadMethods.GET_TIMELINE, (_, _, user) -> requestTimeline(user));
@@ -180,17 +182,14 @@ public final class LoadService implements AutoCloseable {
     bind(LoadMethods.SYNCHRONIZE, (state, _, user) -> groups.synchronize(state, user));
   }
 
-  private LoadMethods.RunSetAddress shareSession(LoadMethods.Staging request, LoadUser user) {
+  private LoadMethods.SharedSession shareSession(LoadMethods.Staging request, LoadUser user) {
     if (gateway.getTransport().getClusterVersion().getActiveVersion() < 6) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT, "a shuffle needs cluster version 6");
     }
     signer.checkLoad(request.load(), user);
-    return new LoadMethods.RunSetAddress(
-        gateway.getNodeId(),
-        getSession(request.sessionId(), user)
-            .shareRuns(request.load().loadId(), user.access(), shuffleServer));
-  }
+    return new LoadMethods.SharedSession(getSession(request.sessionId(), user).shareRuns(request.load().loadId(), user.access()));
+}
 
   private LoadMethods.StagedData stageSession(LoadMethods.Staging request, LoadUser user) {
     signer.checkLoad(request.load(), user);
@@ -320,7 +319,7 @@ public final class LoadService implements AutoCloseable {
 
   private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll, LoadUser user) {
     LoadSession session = getSession(poll.sessionId(), user);
-    session.setLoadSessionCount(poll.loadSessionCount());
+    session.recordPoll(poll.loadSessionCount());
     return session.getProgress(isPartitioned(), (int) Math.max(1, sessions.values().stream().filter(LoadSession::isParsing).count()));
   }
 
@@ -345,7 +344,7 @@ public final class LoadService implements AutoCloseable {
     checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
     long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
     sessions.put(
-        new SessionKey(user.name(), sessionId), new LoadSession(loaderId, user.name(), writers));
+        new SessionKey(user.name(), sessionId), new LoadSession(loaderId, user.name(), writers, retractionServer, shuffleServer));
     return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
   }
 
@@ -408,6 +407,7 @@ public final class LoadService implements AutoCloseable {
       lastReadyNanos = System.nanoTime();
     }
     groups.maintainGroups();
+retractionServer.closeIdleWorkers(timeout);
     sessions.forEach((key, session) -> {
       if (session.isIdleFor(timeout)) {
         Thread.startVirtualThread(() -> closeSession(key));
@@ -419,7 +419,8 @@ public final class LoadService implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     retractionCounter.close();
-    shuffleServer.close();
+    retractionServer.close();
+shuffleServer.close();
     groups.close();
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
   }

@@ -1,5 +1,10 @@
 package org.nunatak.load.service;
 
+import java.util.ArrayList;
+import org.nunatak.load.retract.DistributedRetraction;
+import org.nunatak.load.retract.RetractionServer;
+import org.nunatak.load.shuffle.Shuffle;
+
 import com.google.common.base.Ascii;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -19,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphAccess;
@@ -70,6 +76,8 @@ final class LoadSession implements AutoCloseable {
   private final BulkWriter writer;
   private final RequestAccount memory;
   private final BlankQuadBuffer blankQuads;
+private final DistributedRetraction retraction;
+private final ShuffleServer shuffleServer;
 
   /** Guarded by {@link #blankQuads}. */
   private final ProvisionalQuadBuffer provisionalQuads;
@@ -79,7 +87,8 @@ final class LoadSession implements AutoCloseable {
   /** Guarded by this. */
   private final Map<Long, StreamedPart> openPartsById = new HashMap<>();
 
-  private final long startNanos = System.nanoTime();
+  private final CompletableFuture<@Nullable Void> closure = new CompletableFuture<>();
+private final long startNanos = System.nanoTime();
   private final LongAdder quadCount = new LongAdder();
 
   /**
@@ -108,7 +117,8 @@ final class LoadSession implements AutoCloseable {
   /** The union of the write grants under which this session has received changes. */
   private GraphScope usedGrants = GraphScope.NONE;
 
-  LoadSession(long loaderId, String user, BulkWriters writers) {
+  LoadSession(long loaderId, String user, BulkWriters writers, RetractionServer retractionServer, ShuffleServer shuffleServer) {
+this.shuffleServer = shuffleServer;
     this.loaderId = loaderId;
     userName = user;
     gateway = writers.getGateway();
@@ -116,6 +126,7 @@ final class LoadSession implements AutoCloseable {
     writer = writers.createWriter();
     memory = gateway.getMemory().openRequest(user);
     blankQuads = new BlankQuadBuffer(memory);
+retraction = new DistributedRetraction(retractionServer, writer, blankQuads);
     provisionalQuads = new ProvisionalQuadBuffer(blankQuads, encoder::createProvisionalNodes);
   }
 
@@ -273,7 +284,7 @@ final class LoadSession implements AutoCloseable {
   }
 
   /** Returns the number of statements. All calls read the same snapshot. */
-  long retractGraphs(long[] graphIds, long timestamp, GraphScanner scanner, GraphAccess access) {
+  long retractGraphs(long[] graphIds, long timestamp, GraphAccess access) {
     recordGrants(access);
     access.checkWritableIds(graphIds, gateway.getDictionary());
     if (getBaseSnapshot() == 0) {
@@ -285,21 +296,10 @@ final class LoadSession implements AutoCloseable {
     synchronized (this) {
       clearedGraphIds.addAll(LongArrayList.wrap(graphIds));
     }
-    LongAdder retractedCount = new LongAdder();
-    scanner.scanGraphs(
-        graphIds,
-        getBaseSnapshot(),
-        quads -> {
-          writer.retractQuads(quads, quads.length / WIDTH);
-          synchronized (blankQuads) {
-            blankQuads.addStoredQuads(quads, quads.length / WIDTH);
-          }
-          retractedCount.add(quads.length / WIDTH);
-        });
-    return retractedCount.sum();
-  }
+    return retraction.retractGraphs(graphIds, getBaseSnapshot());
+}
 
-  private CompletableFuture<Snapshot> openSnapshot(long timestamp) {
+private CompletableFuture<Snapshot> openSnapshot(long timestamp) {
     if (timestamp == 0) {
       return gateway.openSnapshot(SNAPSHOT_TIMEOUT);
     }
@@ -339,32 +339,38 @@ final class LoadSession implements AutoCloseable {
     return samples;
   }
 
-  StagedSegments stage(long stagedLoadId, GraphAccess access) {
+StagedSegments stage(long stagedLoadId, GraphAccess access) {
     prepareStaging(stagedLoadId, access);
     replaceSharedRuns(null);
-    StagedSegments segments =
-        new StagedSegments(
-            writer.stage(stagedLoadId),
-            writer.getRetractionCheck(getBaseSnapshot()),
-            createSummary(),
-            null);
+    StagedSegments segments;
+    if (retraction.shareRuns(stagedLoadId, getBaseSnapshot()).isEmpty()) {
+      segments = new StagedSegments(writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()), createSummary(), null);
+    } else {
+      Shuffle.Result result = shuffleAlone(stagedLoadId, access);
+      segments = new StagedSegments(result.listReceipts(), result.getCheck(), createSummary(), null);
+    }
     phase = "staged";
+    retraction.close();
+    replaceSharedRuns(null);
     writer.close();
     return segments;
   }
 
-  /** Returns the ID of the {@link SharedRuns}, which replace those of an earlier call. */
-  long shareRuns(long stagedLoadId, GraphAccess access, ShuffleServer server) {
+  /** Stages this session's rows together with its retractions on other nodes. */
+  private Shuffle.Result shuffleAlone(long stagedLoadId, GraphAccess access) {
+    Shuffle shuffle = new Shuffle(gateway, stagedLoadId, Set.copyOf(shareRuns(stagedLoadId, access)), /* isWholeLoad= */ false);
+    closure.thenRun(shuffle::cancelShuffle);
+    return shuffle.stageRows();
+  }
+
+/** Returns the addresses of this session's {@link SharedRuns}, which replace those of an earlier call. */
+  List<RunSetAddress> shareRuns(long stagedLoadId, GraphAccess access) {
     prepareStaging(stagedLoadId, access);
-    SharedRuns shared =
-        server.shareRuns(
-            stagedLoadId,
-            writer,
-            () ->
-                new SharedRuns.Metadata(
-                    writer.getRetractionCheck(getBaseSnapshot()), createSummary()));
+    SharedRuns shared = shuffleServer.shareRuns(stagedLoadId, writer, () -> new SharedRuns.Metadata(writer.getRetractionCheck(getBaseSnapshot()), createSummary()));
     replaceSharedRuns(shared);
-    return shared.getRunSetId();
+    List<RunSetAddress> addresses = new ArrayList<>(retraction.shareRuns(stagedLoadId, getBaseSnapshot()));
+    addresses.add(new RunSetAddress(gateway.getNodeId(), shared.getRunSetId()));
+    return addresses;
   }
 
   private void prepareStaging(long stagedLoadId, GraphAccess access) {
@@ -463,8 +469,10 @@ final class LoadSession implements AutoCloseable {
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
   }
 
-  void setLoadSessionCount(int count) {
-    writer.setRateShare(1.0 / Math.max(1, count));
+/** Fails if a part of this session on another node is lost. */
+  void recordPoll(int loadSessionCount) {
+    writer.setRateShare(1.0 / Math.max(1, loadSessionCount));
+    retraction.pollWorkers(loadSessionCount);
   }
 
   boolean isParsing() {
@@ -483,6 +491,8 @@ void recordContact() {
   public synchronized void close() {
     partDeadlines.forEach(Deadline::cancel);
     openPartsById.values().forEach(StreamedPart::close);
+closure.complete(null);
+retraction.close();
     replaceSharedRuns(null);
     writer.close();
     blankQuads.close();

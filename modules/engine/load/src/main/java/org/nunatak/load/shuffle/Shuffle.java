@@ -1,5 +1,9 @@
 package org.nunatak.load.shuffle;
 
+import org.nunatak.load.protocol.NodeCalls;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.RetryPolicy;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
@@ -44,15 +49,26 @@ public final class Shuffle {
   private static final long MIN_TASK_BYTES = 2 << 20;
 
   /** The segments of all rows, and the metadata of each session. */
-  public record Result(List<ReceiptSequence> receipts, List<SharedRuns.Metadata> metadata) {}
+  public record Result(List<ReceiptSequence> receipts, List<SharedRuns.Metadata> metadata) {
+    public @Nullable RetractionCheck getCheck() {
+      return combineChecks(metadata);
+    }
+
+    public List<Receipt> listReceipts() {
+      return receipts.stream().flatMap(ReceiptSequence::streamReceipts).toList();
+    }
+  }
 
   private final Gateway gateway;
   private final long loadId;
   private final long shuffleId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final List<Source> sources;
+private final boolean isWholeLoad;
   private final Deadline deadline = Deadline.createUnlimited();
 
-  public Shuffle(Gateway gateway, long loadId, Set<RunSetAddress> runSets) {
+  /** Unless {@code isWholeLoad}, other segments may have the same keys as {@code runSets}. */
+public Shuffle(Gateway gateway, long loadId, Set<RunSetAddress> runSets, boolean isWholeLoad) {
+this.isWholeLoad = isWholeLoad;
     this.gateway = gateway;
     this.loadId = loadId;
     sources =
@@ -78,8 +94,9 @@ public final class Shuffle {
           .forEach(supersededId -> gateway.getBulkCommits().discardRun(loadId, supersededId));
       List<SharedRuns.Metadata> metadata =
           descriptions.stream().flatMap(description -> description.metadata().stream()).toList();
-      List<Span> spans = planSpans(descriptions);
-      List<ReceiptSequence> receipts = runTasks(spans, descriptions, isReplacement(metadata));
+      RetractionCheck check = combineChecks(metadata);
+List<Span> spans = planSpans(descriptions);
+      List<ReceiptSequence> receipts = runTasks(spans, descriptions, isWholeLoad && check != null && check.isReplacement());
       callSources(ShuffleMethods.COMPLETE_SHUFFLE);
       LOGGER.info(
           "merged and staged load {} in {} tasks on {} nodes in {} ms",
@@ -103,13 +120,8 @@ public final class Shuffle {
     deadline.cancel();
   }
 
-  private static boolean isReplacement(List<SharedRuns.Metadata> metadata) {
-    return metadata.stream()
-        .map(SharedRuns.Metadata::check)
-        .filter(Objects::nonNull)
-        .reduce(RetractionCheck::combineWith)
-        .map(RetractionCheck::isReplacement)
-        .orElse(false);
+private static @Nullable RetractionCheck combineChecks(List<SharedRuns.Metadata> metadata) {
+    return metadata.stream().map(SharedRuns.Metadata::check).filter(Objects::nonNull).reduce(RetractionCheck::combineWith).orElse(null);
   }
 
   /** Returns spans of about equal size, in an order that uses all sources and replicas evenly. */
@@ -200,8 +212,8 @@ public final class Shuffle {
   }
 
   private <Q, R> CompletableFuture<R> callSource(Source source, RpcMethod<Q, R> method, Q request) {
-    return ShuffleMethods.callNode(
-        gateway, source.nodeId(), method, request, CALL_TIMEOUT, deadline);
+    return NodeCalls.callNode(
+        gateway, source.nodeId(), method, request, CALL_TIMEOUT, RetryPolicy.BULK, deadline);
   }
 
   private Request createRequest(Source source) {

@@ -71,28 +71,7 @@ final class ShuffleMethods {
   static final RpcMethod<Request, Empty> CANCEL_SHUFFLE =
       RpcMethod.of("load.cancelShuffle", Request.class, Empty.class);
 
-  /** Repeats a call while its failures are transient and {@code deadline} is active. */
-  static <Q, R> CompletableFuture<R> callNode(
-      Gateway gateway,
-      long nodeId,
-      RpcMethod<Q, R> method,
-      Q request,
-      Duration timeout,
-      Deadline deadline) {
-    return gateway
-        .getRetrier()
-        .retryAsync(
-            RetryPolicy.BULK,
-            deadline,
-            () -> {
-              NodeInfo node = gateway.getClusterState().findNode(nodeId);
-              if (node == null) {
-                throw new StoreException(
-                    StoreException.Code.UNAVAILABLE, "node %d is not a member".formatted(nodeId));
-              }
-              return gateway.getTransport().call(node.peer(), method, request, timeout);
-            });
-  }
+
 
   private ShuffleMethods() {}
 }

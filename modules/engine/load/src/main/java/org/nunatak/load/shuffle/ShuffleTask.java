@@ -1,5 +1,8 @@
 package org.nunatak.load.shuffle;
 
+import org.nunatak.load.protocol.NodeCalls;
+import org.nunatak.protocol.RetryPolicy;
+
 import com.google.common.collect.Comparators;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -112,13 +115,12 @@ final class ShuffleTask {
 
     private CompletableFuture<Page> requestPage() {
       Span remainder = Span.of(task.span().keyspace(), pageEnd, task.span().getEnd());
-      return ShuffleMethods.callNode(
+      return NodeCalls.callNode(
           writers.getGateway(),
           request.source().nodeId(),
           ShuffleMethods.READ_PAGE,
           new PageRequest(request, remainder, pageBytes),
-          PAGE_TIMEOUT,
-          deadline);
+          PAGE_TIMEOUT, RetryPolicy.BULK, deadline);
     }
   }
 }

@@ -124,7 +124,7 @@ public final class BulkWriter implements AutoCloseable {
   private void appendQuads(PendingQuads pending, long[] quads, int quadCount) {
     checkOpen();
     ReplicaDiskSpace.checkReserve(node.getGateway());
-    node.acquireAddedQuads(quadCount);
+    node.acquireQuads(quadCount, pending.isRetraction);
     for (int start = 0; start < quadCount; ) {
       int end = Math.min(quadCount, start + node.getPendingQuadLimit());
       pending.append(Arrays.copyOfRange(quads, start * WIDTH, end * WIDTH));

@@ -30,7 +30,7 @@ import org.nunatak.storage.read.StatementCursor;
 /** Reads all statements of some graphs from the cluster, a page at a time. */
 public final class GraphScanner implements AutoCloseable {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
-  private static final int PAGE_ROW_COUNT = 1 << 15;
+  public static final int PAGE_ROW_COUNT = 1 << 15;
   private static final int REQUEST_SPAN_COUNT = 4096;
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -60,22 +60,16 @@ public final class GraphScanner implements AutoCloseable {
 
   public void scanGraphs(
       long[] graphIds, long snapshot, Deadline deadline, Consumer<long[]> consumer) {
-    List<Span> namedSpans = new ArrayList<>();
-    for (long graphId : graphIds) {
-      if (graphId == IndexOrder.DEFAULT_GRAPH) {
-        scanSpans(List.of(Span.ofAll(Keyspace.SPO)), snapshot, deadline, consumer);
-      } else {
-        namedSpans.add(
-            Span.of(Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0)));
-      }
+    Deque<List<Span>> requests = planRequests(graphIds);
+    while (!requests.isEmpty()) {
+      requests.addAll(scanPage(requests.remove(), snapshot, deadline, consumer));
     }
-    scanSpans(namedSpans, snapshot, deadline, consumer);
   }
 
-  /** Reads one range at a time, which bounds the pages in memory. */
-  private void scanSpans(
-      List<Span> spans, long snapshot, Deadline deadline, Consumer<long[]> consumer) {
-    RangeMap rangeMap = gateway.getClusterState().getRangeMap();
+  /** Returns the spans of {@code graphIds}, which ascend, in groups that each lie in one range. */
+  public Deque<List<Span>> planRequests(long[] graphIds) {
+    List<Span> spans = Arrays.stream(graphIds).mapToObj(graphId -> graphId == IndexOrder.DEFAULT_GRAPH ? Span.ofAll(Keyspace.SPO) : Span.of(Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0))).toList();
+RangeMap rangeMap = gateway.getClusterState().getRangeMap();
     Map<Span, List<Span>> spansByRange = new LinkedHashMap<>();
     for (Span span : spans) {
       rangeMap
@@ -89,26 +83,25 @@ public final class GraphScanner implements AutoCloseable {
     spansByRange
         .values()
         .forEach(rangeSpans -> requests.addAll(Lists.partition(rangeSpans, REQUEST_SPAN_COUNT)));
-    while (!requests.isEmpty()) {
-      deadline.checkActive();
-      List<Span> requestedSpans = List.copyOf(requests.remove());
-      CompletableFuture<List<RangeReader.Part<Page>>> parts =
-          gateway
-              .getRetrier()
-              .retryAsync(
-                  RetryPolicy.BULK,
-                  deadline,
-                  () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT));
-      for (RangeReader.Part<Page> part : Futures.await(parts, deadline)) {
-        consumer.accept(part.response().quads());
-        if (!part.response().remainingSpans().isEmpty()) {
-          requests.add(part.response().remainingSpans());
-        }
-      }
-    }
+    return requests;
   }
 
-  /** Of the subject order, it returns only the default graph. */
+  /** Passes the first quads of one request to {@code consumer}, and returns the requests for the others. Blocks. */
+  public List<List<Span>> scanPage(List<Span> request, long snapshot, Deadline deadline, Consumer<long[]> consumer) {
+    deadline.checkActive();
+    List<Span> requestedSpans = List.copyOf(request);
+    CompletableFuture<List<RangeReader.Part<Page>>> parts = gateway.getRetrier().retryAsync(RetryPolicy.BULK, deadline, () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT));
+    List<List<Span>> remainingRequests = new ArrayList<>();
+    for (RangeReader.Part<Page> part : Futures.await(parts, deadline)) {
+      consumer.accept(part.response().quads());
+      if (!part.response().remainingSpans().isEmpty()) {
+        remainingRequests.add(part.response().remainingSpans());
+      }
+    }
+    return remainingRequests;
+  }
+
+/** Of the subject order, it returns only the default graph. */
   private static Page readPage(LocalRead read, List<Span> spans) {
     IndexOrder order = spans.getFirst().keyspace().getOrder();
     StatementCursor cursor = read.openCursor(order);

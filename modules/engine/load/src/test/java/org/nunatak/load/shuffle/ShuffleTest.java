@@ -230,20 +230,12 @@ class ShuffleTest {
   }
 
   private Shuffle createShuffle() {
-    return new Shuffle(cluster.getGateway(0), loadId, runSets);
+    return new Shuffle(cluster.getGateway(0), loadId, runSets, /* isWholeLoad= */ true);
   }
 
   private long publishLoad(Shuffle.Result result) {
-    List<Receipt> receipts =
-        result.receipts().stream().flatMap(ReceiptSequence::streamReceipts).toList();
-    RetractionCheck check =
-        result.metadata().stream()
-            .map(SharedRuns.Metadata::check)
-            .filter(Objects::nonNull)
-            .findAny()
-            .orElse(null);
-    return Futures.await(commit.publishLoad(receipts, check, null, "loader"));
-  }
+    return Futures.await(commit.publishLoad(result.listReceipts(), result.getCheck(), null, "loader"));
+}
 
   private void assertStored(long snapshot, Set<Key> expected) {
     for (Keyspace keyspace : List.of(Keyspace.SPO, Keyspace.POS, Keyspace.OSP)) {
