@@ -1,5 +1,8 @@
 package org.nunatak.server;
 
+import java.util.Arrays;
+import org.nunatak.load.parse.RdfFormat;
+
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -98,6 +101,7 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
         (exchange, location) ->
             startJob(exchange, new JobRequest.Verify(location), ClusterJob.NO_HOLD));
     addJobRoute(routes, "archive", this::startArchive);
+addJobRoute(routes, "load", this::startLoad, "graph", "format", "base", "replace", "replace-named-graphs");
     addJobRoute(routes, "restore", this::startRestore, "backup", "until", "graph", "default");
   }
 
@@ -139,7 +143,10 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
           exchange.requireEmptyBody();
           AdminRoutes.refuseIdempotencyKey(exchange);
           String location = exchange.getParameters().getRequired("location");
-          service.checkLocation(location);
+          // The location of a load may be a file, which the start of the job checks.
+if (!kind.equals("load")) {
+service.checkLocation(location);
+}
           LoggingEventBuilder event =
               AuditLog.startEvent("start-job", exchange.getPrincipal().name())
                   .addKeyValue("kind", kind)
@@ -189,7 +196,18 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
     }
   }
 
-  private JobReport startRestore(HttpExchange exchange, String location) {
+  private JobReport startLoad(HttpExchange exchange, String location) {
+    String formatName = exchange.getParameters().get("format");
+    RdfFormat format = formatName == null ? null : RdfFormat.findByName(formatName);
+    if (formatName != null && format == null) {
+      throw new HttpException(400, "format is '%s', expected one of %s".formatted(formatName, Arrays.stream(RdfFormat.values()).map(RdfFormat::getName).toList()));
+    }
+    return startJob(exchange,
+        new JobRequest.Load(location, format, exchange.getParameters().get("graph"), exchange.getParameters().get("base"), exchange.getParameters().getFlag("replace"), exchange.getParameters().getFlag("replace-named-graphs")),
+        ClusterJob.NO_HOLD);
+  }
+
+private JobReport startRestore(HttpExchange exchange, String location) {
     GraphSelection graphs = AdminRoutes.findGraphSelection(exchange);
     OptionalLong backupNumber = exchange.getParameters().getLong("backup");
     String target = exchange.getParameters().get("until");

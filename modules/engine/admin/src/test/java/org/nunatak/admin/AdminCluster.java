@@ -1,5 +1,11 @@
 package org.nunatak.admin;
 
+import org.nunatak.protocol.ClusterJob;
+import org.nunatak.runtime.Codecs;
+import org.nunatak.admin.job.JobState;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.load.service.LoadService;
+
 import com.google.common.reflect.Reflection;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -68,6 +74,7 @@ final class AdminCluster implements AutoCloseable {
   private final List<AdminService> services = new ArrayList<>();
   private final List<BackupService> backupServices = new ArrayList<>();
   private final List<BulkWriters> bulkWriters = new ArrayList<>();
+private final List<LoadService> loadServices = new ArrayList<>();
 
   AdminCluster(Path directory, int nodeCount) {
     this(directory, nodeCount, FileDisk::new);
@@ -151,18 +158,18 @@ final class AdminCluster implements AutoCloseable {
         index,
         new AdminService(
             observeCalls(gateway), bulkWriters.get(index), order, CHANGE_BUFFER_LIMIT));
-    backupServices.add(
-        index,
-        new BackupService(
+    GraphScanner scanner = new GraphScanner(gateway);
+loadServices.add(index, new LoadService(bulkWriters.get(index), scanner, TIMEOUT, () -> true, new byte[0]));
+backupServices.add(index, new BackupService(
             services.get(index),
-            bulkWriters.get(index),
-            new GraphScanner(gateway),
+            bulkWriters.get(index), scanner,
             new StorageRoots(List.of(backupRoot.toString()), null)));
   }
 
   /** Closes the services of a node, which goes on answering, as it does during a shutdown. */
   void stopServices(int index) {
     backupServices.remove(index).close();
+loadServices.remove(index).close();
     services.remove(index).close();
     bulkWriters.remove(index).close();
   }
@@ -304,7 +311,46 @@ final class AdminCluster implements AutoCloseable {
   public void close() {
     backupServices.forEach(BackupService::close);
     services.forEach(AdminService::close);
-    bulkWriters.forEach(BulkWriters::close);
+    loadServices.forEach(LoadService::close);
+bulkWriters.forEach(BulkWriters::close);
     nodes.close();
   }
+
+  /** Lets the second node continue from the job's last checkpoint. */
+  void transferJob(long jobId) throws InterruptedException {
+    ClusterJob job = getJob(jobId);
+    JobState state = JobState.decodeState(job);
+    JobState running =
+        new JobState(
+            state.request(),
+            state.start(),
+            state.outageTimeoutMillis(),
+            JobState.Status.RUNNING,
+            "",
+            state.tasks(),
+            state.checkpoint(),
+            null);
+    ClusterJob transferred =
+        new ClusterJob(
+            jobId,
+            job.version() + 1,
+            nodes.getGateway(1).getNodeId(),
+            job.heldPosition(),
+            Codecs.of(JobState.class).encode(running),
+            job.loadId(),
+            0);
+    getGateway()
+        .getLeaderClient()
+        .submitChange(LeaderMethods.PUT_JOB, transferred, TIMEOUT)
+        .join();
+    while (getJob(jobId).version() < transferred.version()) {
+      Thread.sleep(10);
+    }
+  }
+
+  ClusterJob getJob(long jobId) {
+    return getGateway().getClusterState().getMetadata().findJob(jobId);
+  }
+
+
 }

@@ -43,7 +43,7 @@ import org.nunatak.runtime.Deadline;
 @Timeout(120)
 class GraphRestoreJobTest {
   private static final String STATEMENT = "<urn:s> <urn:p> <urn:o> .\n";
-  private static final Codec<JobState> STATE_CODEC = Codecs.of(JobState.class);
+  
 
   @TempDir Path directory;
   private final CompletableFuture<BulkCommit> pausedLoad = new CompletableFuture<>();
@@ -90,7 +90,7 @@ class GraphRestoreJobTest {
   @Test
   void aFormerOwnerCommitsNothing() throws InterruptedException {
     long jobId = startPausedRestore();
-    transferJob(jobId);
+    cluster.transferJob(jobId);
     awaitSuccess(jobId);
     assertThat(cluster.exportText(OptionalLong.empty())).isEqualTo(STATEMENT);
     cluster.commitText("", STATEMENT);
@@ -101,7 +101,7 @@ class GraphRestoreJobTest {
   void theNextOwnerAdoptsACommitWhoseResultWasNotStored() throws InterruptedException {
     JobReport first = awaitSuccess(startJob(restore));
     cluster.commitText("", STATEMENT);
-    transferJob(first.id());
+    cluster.transferJob(first.id());
     assertThat(awaitSuccess(first.id()).result()).isEqualTo(first.result());
     assertThat(cluster.exportText(OptionalLong.empty())).isEmpty();
   }
@@ -124,7 +124,7 @@ class GraphRestoreJobTest {
     cluster.commitText("", STATEMENT + edit);
     releaseOutcome(pausedLoad.join().getLoadId().join());
 
-    transferJob(jobId);
+    cluster.transferJob(jobId);
 
     JobReport second = awaitSuccess(jobId);
     assertThat(cluster.exportText(OptionalLong.empty())).isEqualTo(isPublished ? "" : STATEMENT);
@@ -260,45 +260,8 @@ class GraphRestoreJobTest {
     assertThat(cluster.exportText(OptionalLong.empty())).isEmpty();
   }
 
-  /** Lets the second node continue from the job's last checkpoint. */
-  private void transferJob(long jobId) throws InterruptedException {
-    ClusterJob job = getJob(jobId);
-    JobState state = STATE_CODEC.decode(job.state());
-    JobState running =
-        new JobState(
-            state.request(),
-            state.start(),
-            state.outageTimeoutMillis(),
-            JobState.Status.RUNNING,
-            "",
-            state.tasks(),
-            state.checkpoint(),
-            null);
-    ClusterJob transferred =
-        new ClusterJob(
-            jobId,
-            job.version() + 1,
-            cluster.nodes.getGateway(1).getNodeId(),
-            job.heldPosition(),
-            STATE_CODEC.encode(running),
-            job.loadId(),
-            0);
-    cluster
-        .getGateway()
-        .getLeaderClient()
-        .submitChange(LeaderMethods.PUT_JOB, transferred, AdminCluster.TIMEOUT)
-        .join();
-    while (getJob(jobId).version() < transferred.version()) {
-      Thread.sleep(10);
-    }
-  }
-
-  private ClusterJob getJob(long jobId) {
-    return cluster.getGateway().getClusterState().getMetadata().findJob(jobId);
-  }
-
   private JobReport awaitSuccess(long jobId) throws InterruptedException {
-    while (STATE_CODEC.decode(getJob(jobId).state()).status() == JobState.Status.RUNNING) {
+    while (JobState.decodeState(cluster.getJob(jobId)).status() == JobState.Status.RUNNING) {
       Thread.sleep(10);
     }
     JobReport job = jobs.listJobs().getLast();

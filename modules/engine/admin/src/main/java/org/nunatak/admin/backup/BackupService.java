@@ -1,5 +1,7 @@
 package org.nunatak.admin.backup;
 
+import org.nunatak.admin.ingest.LoadJobs;
+
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,6 +62,7 @@ public final class BackupService implements AutoCloseable {
   private final ChangeCollector changeCollector;
   private final RestoreLoader restoreLoader;
   private final StreamedRestoreJobs streamedRestores;
+private final LoadJobs loadJobs;
   private final JobService jobs;
 
   public BackupService(
@@ -84,6 +87,7 @@ public final class BackupService implements AutoCloseable {
     changeCollector = new ChangeCollector(reads, roots, dispatcher, indexWriter);
     restoreLoader = new RestoreLoader(reads, bulkWriters, roots, dispatcher);
     streamedRestores = new StreamedRestoreJobs(gateway);
+loadJobs = new LoadJobs(gateway, roots, dispatcher);
     jobs = new JobService(gateway, this::prepareLocation, this::runJob, restoreLoader::discardRows);
   }
 
@@ -248,6 +252,7 @@ public final class BackupService implements AutoCloseable {
           backupJobs.createMarker(request.location(), jobId);
       case JobRequest.Export _ -> exportJobs.createMarker(request.location(), jobId);
       case JobRequest.Verify _ -> backupJobs.checkVerifiable(request.location());
+case JobRequest.Load load -> loadJobs.checkRequest(load);
       default -> {} // The marker of a restore is its manifest.
     }
   }
@@ -258,13 +263,14 @@ public final class BackupService implements AutoCloseable {
       case JobRequest.Verify(String location) -> backupJobs.verifyLocation(job, location);
       case JobRequest.Export request -> exportJobs.exportStatements(job, request);
       case JobRequest.Archive _ -> runArchive(job);
+case JobRequest.Load request -> loadJobs.runJob(job, request);
       case JobRequest.Restore request when StreamedRestoreJobs.isStreamed(request) ->
           streamedRestores.runJob(job);
       case JobRequest.Restore request ->
           new RestoreAttempt(job, request, admin, roots, restoreLoader, backupJobs).restoreBackup();
       case JobRequest.RestoreGraphs request ->
           new JobLoads(reads.getGateway())
-              .resolveGraphRestore(job.getState())
+              .resolvePublication(job.getState())
               .orElseGet(() -> restoreGraphs(job, request));
     };
   }
@@ -312,7 +318,7 @@ public final class BackupService implements AutoCloseable {
   private JobResult restoreGraphs(RunningJob job, JobRequest.RestoreGraphs request) {
     if (job.getState().checkpoint() != null) {
       // The load of the earlier attempt is aborted, so the job can be cancelled again.
-      job.saveCheckpoint(new JobCheckpoint.RestoreGraphs(0, 0, false), ClusterJob.NO_HOLD);
+      job.saveCheckpoint(new JobCheckpoint.Publication(0, 0, false), ClusterJob.NO_HOLD);
     }
     ObjectStore store =
         roots.openStore(
@@ -344,7 +350,7 @@ public final class BackupService implements AutoCloseable {
       // The checkpoint fails after a cancellation, and if another node has taken the job over.
       writer.setPublicationGuard(loadId ->
           job.saveCheckpoint(
-              new JobCheckpoint.RestoreGraphs(
+              new JobCheckpoint.Publication(
                   loadId, restorer.getStatementCount(), /* keepsOutcome= */ true),
               ClusterJob.NO_HOLD));
       RestoreReport report = restorer.replaceGraphs(end, scanner, job.getState().start().user());

@@ -10,7 +10,7 @@ public sealed interface JobCheckpoint {
   default boolean isAfter(@Nullable JobCheckpoint previous) {
     return switch (this) {
       case Archive _ -> true;
-      case RestoreGraphs _ -> false;
+      case Publication _ -> false;
       case Restore restore ->
           !(previous instanceof Restore earlier)
               || restore.snapshotCount() != earlier.snapshotCount()
@@ -24,7 +24,7 @@ public sealed interface JobCheckpoint {
   default long getLoadId() {
     return switch (this) {
       case Archive _ -> 0;
-      case RestoreGraphs graphs -> graphs.loadId();
+      case Publication publication -> publication.loadId();
       case Restore restore -> restore.loadId();
     };
   }
@@ -59,13 +59,13 @@ public sealed interface JobCheckpoint {
   }
 
   /**
-   * A restore of graphs.
+   * The only commit of a load, or of a restore of graphs.
    *
    * @param loadId the load that the job may have asked to publish, or 0
    * @param keepsOutcome whether the job's record in the cluster's metadata keeps the load's outcome
    */
   @Tag(0xB113)
-  record RestoreGraphs(long loadId, long statementCount, @Since(5) boolean keepsOutcome)
+  record Publication(long loadId, long statementCount, @Since(5) boolean keepsOutcome)
       implements JobCheckpoint {}
 
   /**

@@ -161,11 +161,11 @@ final class JobExecutor implements AutoCloseable {
       loads.abortLoad(state);
       Optional<JobResult> result = Optional.empty();
       try {
-        result = loads.resolveGraphRestore(state);
+        result = loads.resolvePublication(state);
       } catch (StoreException outcome) {
         // Any other failure is the load's own, such as a conflict, and it has applied nothing.
         if (outcome.getCode() == StoreException.Code.TIMEOUT) {
-          problem = "it is unknown whether the graphs were replaced: " + problem;
+          problem = (state.request() instanceof JobRequest.Load ? "it is unknown whether the load has committed: " : "it is unknown whether the graphs were replaced: ") + problem;
         }
       }
       if (result.isPresent()) {

@@ -7,7 +7,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.runtime.StoreException;
 
-/** Ends the load that a restore's checkpoint names, whichever node drives it. Methods block. */
+/** Ends the load that a job's checkpoint names, whichever node drives it. Methods block. */
 public record JobLoads(Gateway gateway) {
   /** Once this returns, the job's last load is either published or never will be. */
   public void abortLoad(JobState state) {
@@ -17,10 +17,9 @@ public record JobLoads(Gateway gateway) {
     }
   }
 
-  /** Returns the result of a restore of graphs that has committed, or else aborts its load. */
-  public Optional<JobResult> resolveGraphRestore(JobState state) {
-    if (!(state.request() instanceof JobRequest.RestoreGraphs request)
-        || !(state.checkpoint() instanceof JobCheckpoint.RestoreGraphs checkpoint)
+  /** Returns the result of a job whose only commit has happened, or else aborts its load. */
+  public Optional<JobResult> resolvePublication(JobState state) {
+    if ( !(state.checkpoint() instanceof JobCheckpoint.Publication checkpoint)
         || checkpoint.loadId() == 0) {
       return Optional.empty();
     }
@@ -32,7 +31,7 @@ public record JobLoads(Gateway gateway) {
         ? Optional.empty()
         : Optional.of(
             new JobResult(
-                request.backupNumber(),
+                state.request() instanceof JobRequest.RestoreGraphs request ? request.backupNumber() : 0,
                 gateway.getTimelines().toTimestamp(position),
                 checkpoint.statementCount(),
                 0));

@@ -195,8 +195,8 @@ public final class JobService implements AutoCloseable {
   private void preventCommit(ClusterJob job) {
     JobState state = JobState.decodeState(job);
     if (state.result() != null
-        || (state.checkpoint() instanceof JobCheckpoint.RestoreGraphs graphs
-            && graphs.loadId() != 0)) {
+        || (state.checkpoint() instanceof JobCheckpoint.Publication publication
+            && publication.loadId() != 0)) {
       throw new StoreException(
           StoreException.Code.CONFLICT,
           "job %d has begun to commit, and cannot be cancelled".formatted(job.id()));
@@ -207,7 +207,7 @@ public final class JobService implements AutoCloseable {
   private void checkAdmissible(JobRequest request) {
     List<ClusterJob> runningJobs = table.listJobs().stream().filter(JobService::isRunning).toList();
     boolean isExclusive =
-        request instanceof JobRequest.Archive || request instanceof JobRequest.Restore;
+        request instanceof JobRequest.Archive || request instanceof JobRequest.Restore || request instanceof JobRequest.Load;
     for (ClusterJob job : runningJobs) {
       JobRequest other = JobState.decodeState(job).request();
       if (other.getKind().equals(request.getKind())

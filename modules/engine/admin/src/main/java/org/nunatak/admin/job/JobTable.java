@@ -62,9 +62,9 @@ record JobTable(Gateway gateway) {
             gateway.getNodeId(),
             state.status() == JobState.Status.RUNNING ? heldPosition : ClusterJob.NO_HOLD,
             JobState.CODEC.encode(state),
-            state.checkpoint() instanceof JobCheckpoint.RestoreGraphs graphs
-                    && graphs.keepsOutcome()
-                ? graphs.loadId()
+            state.checkpoint() instanceof JobCheckpoint.Publication publication
+                    && publication.keepsOutcome()
+                ? publication.loadId()
                 : 0,
             0);
     Futures.await(gateway.getLeaderClient().submitChange(LeaderMethods.PUT_JOB, job, TIMEOUT));

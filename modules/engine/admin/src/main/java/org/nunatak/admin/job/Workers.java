@@ -13,7 +13,7 @@ public record Workers(Gateway gateway) {
   /**
    * Returns the unsuspected members, without dedicated voters, in the order in which they joined.
    */
-  List<Long> listAvailableNodeIds() {
+  public List<Long> listAvailableNodeIds() {
     ClusterState state = gateway.getClusterState();
     return state.getMetadata().listMembersWithDisks().stream()
         .map(NodeInfo::getNodeId)

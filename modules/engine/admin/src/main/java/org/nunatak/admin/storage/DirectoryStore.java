@@ -1,5 +1,10 @@
 package org.nunatak.admin.storage;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.LinkOption;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+
 import com.google.common.collect.Streams;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -29,7 +34,7 @@ import org.nunatak.runtime.StoreException;
  * marker and its object relative to that descriptor. So both are on one file system, whatever is
  * mounted or unmounted meanwhile.
  */
-public final class DirectoryStore implements ObjectStore {
+public final class DirectoryStore implements SharedStore {
   private static final Path CURRENT_DIRECTORY = Path.of(".");
 
   @FunctionalInterface
@@ -128,7 +133,34 @@ public final class DirectoryStore implements ObjectStore {
         .orElse(List.of());
   }
 
+  /** Refuses symbolic links, which could lead out of the root. */
   @Override
+  public List<ObjectInfo> listObjects(String path) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(directory.toRealPath().resolve(ObjectStore.checkName(path)))) {
+      for (Path file : files.sorted().toList()) {
+        String name = directory.toRealPath().relativize(file).toString();
+        if (SharedStore.isHidden(name)) {
+          continue;
+        }
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        if (attributes.isRegularFile()) {
+          objects.add(new ObjectInfo(name, attributes.size(), attributes.lastModifiedTime().toString()));
+        } else if (!attributes.isDirectory()) {
+          throw new StoreException(StoreException.Code.INVALID_INPUT, "%s is a symbolic link or a special file, expected a regular file or a directory".formatted(file));
+        }
+      }
+    } catch (NoSuchFileException failure) {
+      if (!objects.isEmpty()) {
+        throw createFailure(failure);
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      throw createFailure(failure);
+    }
+    return objects;
+  }
+
+@Override
   public String toString() {
     return directory.toString();
   }

@@ -41,7 +41,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * @param markerName see {@link StorageRoots#openStore(SharedLocation)}
  */
 record S3Store(S3Client client, String bucket, String prefix, @Nullable String markerName)
-    implements ObjectStore {
+    implements SharedStore {
   private static final int NOT_FOUND = 404;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -183,12 +183,28 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   @Override
   public List<String> listNames(String directory) {
     String keyPrefix = toKey(directory);
-    List<String> names = sendRequest(() -> listPages(keyPrefix));
+    List<String> names = sendRequest(() -> listPages(keyPrefix, "/")).stream()
+        .flatMap(page -> Stream.concat(page.contents().stream().map(S3Object::key), page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+        .map(key -> key.substring(keyPrefix.length()).replaceFirst("(?<=.)/$", ""))
+        // A console represents an empty directory by a key that equals the prefix.
+        .filter(name -> !name.isEmpty())
+        .toList();
     checkMarker();
     return names;
   }
 
   @Override
+  public List<ObjectInfo> listObjects(String path) {
+    return sendRequest(() -> listPages(toKey(path), null)).stream()
+        .flatMap(page -> page.contents().stream())
+        .map(object -> new ObjectInfo(object.key().substring(prefix.length()), object.size(), object.eTag() + " " + object.lastModified()))
+        .filter(object -> path.isEmpty() || object.name().equals(path) || object.name().startsWith(path + "/"))
+        // A console represents an empty directory by a key that ends in a slash.
+        .filter(object -> !object.name().isEmpty() && !object.name().endsWith("/") && !SharedStore.isHidden(object.name()))
+        .toList();
+  }
+
+@Override
   public String toString() {
     return "s3://" + bucket + "/" + prefix;
   }
@@ -287,25 +303,12 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
     }
   }
 
-  private List<String> listPages(String keyPrefix) {
-    List<String> names = new ArrayList<>();
-    boolean isComplete = false;
-    for (ListObjectsV2Response page :
-        client.listObjectsV2Paginator(
-            request -> request.bucket(bucket).prefix(keyPrefix).delimiter("/"))) {
-      Stream.concat(
-              page.contents().stream().map(S3Object::key),
-              page.commonPrefixes().stream().map(CommonPrefix::prefix))
-          .map(key -> key.substring(keyPrefix.length()).replaceFirst("(?<=.)/$", ""))
-          // A console represents an empty directory by a key that equals the prefix.
-          .filter(name -> !name.isEmpty())
-          .forEach(names::add);
-      isComplete = Boolean.FALSE.equals(page.isTruncated());
-    }
-    if (!isComplete) {
+private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter) {
+    List<ListObjectsV2Response> pages = client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix).delimiter(delimiter)).stream().toList();
+    if (pages.isEmpty() || !Boolean.FALSE.equals(pages.getLast().isTruncated())) {
       throw createFailure("the listing of '%s' ended before its last page".formatted(keyPrefix));
     }
-    return names;
+    return pages;
   }
 
   private ResponseBytes<GetObjectResponse> getObject(String name, @Nullable String range) {

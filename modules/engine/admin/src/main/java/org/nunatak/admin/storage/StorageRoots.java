@@ -36,8 +36,13 @@ public final class StorageRoots implements AutoCloseable {
     this.s3Settings = s3Settings;
   }
 
-  /** Opens whatever storage is at {@code location} during each operation. */
-  public ObjectStore openStore(String location) {
+  /** Returns whether {@code location} starts with one of the roots. */
+  public boolean containsLocation(String location) {
+    return roots.stream().anyMatch(appendSlash(location)::startsWith);
+  }
+
+/** Opens whatever storage is at {@code location} during each operation. */
+  public SharedStore openStore(String location) {
     return openStore(location, null);
   }
 
@@ -61,7 +66,7 @@ public final class StorageRoots implements AutoCloseable {
     return store;
   }
 
-  private ObjectStore openStore(String location, @Nullable String markerName) {
+  private SharedStore openStore(String location, @Nullable String markerName) {
     String path = appendSlash(location);
     String root =
         roots.stream()

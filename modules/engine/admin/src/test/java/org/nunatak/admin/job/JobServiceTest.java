@@ -186,7 +186,7 @@ class JobServiceTest {
   /** Runs a job whose attempts all fail, after the first has saved the ID of {@code load}. */
   private static JobReport expireRestore(JobHarness harness, BulkCommit load)
       throws InterruptedException {
-    JobCheckpoint checkpoint = new JobCheckpoint.RestoreGraphs(load.getLoadId().join(), 1, false);
+    JobCheckpoint checkpoint = new JobCheckpoint.Publication(load.getLoadId().join(), 1, false);
     return harness.awaitEnd(
         harness.startJob(
             GRAPH_RESTORE,

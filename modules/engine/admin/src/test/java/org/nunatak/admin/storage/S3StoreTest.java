@@ -1,5 +1,7 @@
 package org.nunatak.admin.storage;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +60,15 @@ class S3StoreTest {
   }
 
   @Test
+  void listsTheObjectsAtOrBelowAPathWithTheirVersions() throws IOException {
+    String contents = Stream.of("a", "a.nt", "a/", "a/.hidden/b.nt", "a/b/c.nt")
+        .map("<Contents><Key>main/%s</Key><Size>7</Size><ETag>tag</ETag></Contents>"::formatted).collect(Collectors.joining());
+    SharedStore store = (SharedStore) startServer(_ -> formatListing(contents + "<IsTruncated>false</IsTruncated>"));
+    assertThat(store.listObjects("a")).extracting(SharedStore.ObjectInfo::name).containsExactly("a", "a/b/c.nt");
+    assertThat(store.listObjects("")).hasSize(3).allMatch(object -> object.byteCount() == 7 && object.version().contains("tag"));
+  }
+
+@Test
   void repeatsAPageThatEndsWithinItsHeaders() throws IOException {
     AtomicBoolean isCut = new AtomicBoolean();
     ObjectStore store =

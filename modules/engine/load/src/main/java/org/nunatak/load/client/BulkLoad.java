@@ -1,5 +1,9 @@
 package org.nunatak.load.client;
 
+import org.nunatak.gateway.Gateway;
+import java.util.function.LongConsumer;
+import org.nunatak.runtime.memory.NodeMemory;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -31,6 +35,8 @@ public final class BulkLoad implements AutoCloseable {
   private final List<InputDocument> documents;
   private final LoadOptions options;
   private final Consumer<String> warningListener;
+private final long partMemoryBytes;
+private final LongConsumer publicationGuard;
   private volatile LoadAttempt attempt;
   private boolean isAborted;
 
@@ -59,15 +65,41 @@ public final class BulkLoad implements AutoCloseable {
       LoadOptions options,
       Consumer<String> warningListener)
       throws IOException {
+    this(endpoint, InputFiles.listDocuments(arguments, standardInput, pipeWrapper, options, warningListener), options, NodeMemory.getProcessHeapBytes() / 6, _ -> {}, warningListener);
+  }
+
+  private BulkLoad(LoadConnection endpoint, List<InputDocument> documents, LoadOptions options, long partMemoryBytes, LongConsumer publicationGuard, Consumer<String> warningListener) {
     this.endpoint = endpoint;
+    this.documents = documents;
     this.options = options;
+    this.partMemoryBytes = partMemoryBytes;
+    this.publicationGuard = publicationGuard;
     this.warningListener = warningListener;
-    documents =
-        InputFiles.listDocuments(arguments, standardInput, pipeWrapper, options, warningListener);
-    attempt = new LoadAttempt(endpoint, documents, options, false, warningListener);
+    attempt = startAttempt(/* reservesGraphs= */ false);
   }
 
   /**
+   * Creates a loader that runs in the node of {@code gateway}, with the rights of an administrator. Needs cluster version 6.
+   *
+   * @param partMemoryBytes limits the parts in flight
+   * @param publicationGuard gets the ID of the load before it can commit. If it throws, nothing does
+   */
+  public static BulkLoad createOnNode(Gateway gateway, String user, List<StoredInput> inputs, LoadOptions options, long partMemoryBytes, LongConsumer publicationGuard, Consumer<String> warningListener) {
+    return new BulkLoad(new InternalConnection(gateway, gateway.getNodeId(), user), inputs.stream().map(input -> InputDocument.ofStored(input, options)).toList(), options, partMemoryBytes, publicationGuard, warningListener);
+  }
+
+  /** Throws unless {@code input}, which lacks the extension of an RDF format, has no statements. */
+  public static void checkSkippable(StoredInput input) {
+    if (SkippedFiles.mayHoldStatements(input.getName().substring(input.getName().lastIndexOf('/') + 1), input::openStream)) {
+      throw new StoreException(StoreException.Code.INVALID_INPUT, "%s may hold statements, but lacks the extension of an RDF format; rename or remove it".formatted(input.getName()));
+    }
+  }
+
+  private LoadAttempt startAttempt(boolean reservesGraphs) {
+    return new LoadAttempt(endpoint, documents, options, reservesGraphs, partMemoryBytes, publicationGuard, warningListener);
+  }
+
+/**
    * Returns once the load is durable and visible. After a failure other than {@code TIMEOUT},
    * nothing is.
    */
@@ -91,7 +123,7 @@ public final class BulkLoad implements AutoCloseable {
     }
     warningListener.accept("a replaced graph was changed; loading again while its writers wait");
     attempt.close();
-    attempt = new LoadAttempt(endpoint, documents, options, true, warningListener);
+    attempt = startAttempt(/* reservesGraphs= */ true);
     return true;
   }
 

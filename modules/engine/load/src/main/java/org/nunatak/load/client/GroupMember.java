@@ -96,7 +96,12 @@ final class GroupMember implements AutoCloseable {
     return Futures.await(chosenLoad);
   }
 
-  /**
+  /** Requires that {@link #awaitLoad} has returned. */
+  long getLoadId() {
+    return chosenLoad.resultNow().loadId();
+  }
+
+/**
    * Offers the whole input to the group's shuffle until the group has decided or {@code
    * sessionLoss} completes. Returns the decision, or null after such a loss.
    */

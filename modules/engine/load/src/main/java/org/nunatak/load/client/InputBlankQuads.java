@@ -13,10 +13,12 @@ import org.nunatak.runtime.memory.NodeMemory;
 final class InputBlankQuads {
   private final List<SealedQuads> batches = new ArrayList<>();
   private final boolean isReplacement;
+private final long byteLimit;
   private long remainingBytes;
   private boolean isComplete;
 
-  InputBlankQuads(boolean isReplacement) {
+  InputBlankQuads(boolean isReplacement, long byteLimit) {
+this.byteLimit = byteLimit;
     this.isReplacement = isReplacement;
     resetQuads();
   }
@@ -24,7 +26,7 @@ final class InputBlankQuads {
   /** Requires that no session has parsed a part, or that all which have are lost. */
   synchronized void resetQuads() {
     batches.clear();
-    remainingBytes = NodeMemory.getProcessHeapBytes() / 4;
+    remainingBytes = byteLimit;
     isComplete = isReplacement;
   }
 

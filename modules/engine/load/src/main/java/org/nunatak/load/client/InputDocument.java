@@ -33,6 +33,7 @@ final class InputDocument implements AutoCloseable {
   private final @Nullable Path path;
   private final @Nullable BasicFileAttributes attributes;
   private final @Nullable InputSpool spool;
+private final @Nullable StoredInput stored;
   private final AtomicLong readByteCount = new AtomicLong();
   private @Nullable RdfSource source;
 
@@ -41,7 +42,8 @@ final class InputDocument implements AutoCloseable {
       LoadOptions options,
       @Nullable Path path,
       @Nullable BasicFileAttributes attributes,
-      @Nullable InputSpool spool) {
+      @Nullable InputSpool spool, @Nullable StoredInput stored) {
+this.stored = stored;
     this.name = name;
     this.options = options;
     this.path = path;
@@ -53,13 +55,17 @@ final class InputDocument implements AutoCloseable {
       Path path, UnaryOperator<InputStream> pipeWrapper, LoadOptions options) throws IOException {
     BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
     return attributes.isRegularFile()
-        ? new InputDocument(path.toString(), options, path, attributes, null)
+        ? new InputDocument(path.toString(), options, path, attributes, null, null)
         : ofStream(path.toString(), pipeWrapper.apply(new FileInputStream(path.toFile())), options);
   }
 
   static InputDocument ofStream(String name, InputStream input, LoadOptions options) {
     return new InputDocument(
-        name, options, null, null, new InputSpool(input, options.spoolDirectory()));
+        name, options, null, null, new InputSpool(input, options.spoolDirectory()), null);
+  }
+
+  static InputDocument ofStored(StoredInput stored, LoadOptions options) {
+    return new InputDocument(stored.getName(), options, null, null, null, stored);
   }
 
   String getName() {
@@ -68,7 +74,7 @@ final class InputDocument implements AutoCloseable {
 
   /** Returns the size before decompression, or -1 for a pipe. */
   long getByteCount() {
-    return attributes == null ? -1 : attributes.size();
+    return stored != null ? stored.getByteCount() : attributes == null ? -1 : attributes.size();
   }
 
   long getReadByteCount() {
@@ -90,13 +96,10 @@ final class InputDocument implements AutoCloseable {
     readByteCount.set(0);
     InputStream rawInput = new CountingStream(openRawStream());
     try {
-      BufferedInputStream input = Decompression.decompress(rawInput, name);
+      BufferedInputStream input = stored == null ? Decompression.decompress(rawInput, name) : Decompression.decompressOnNode(rawInput, name);
       if (source == null) {
-        String baseIri =
-            options.baseIri() != null || path == null
-                ? options.baseIri()
-                : FilePaths.normalizePath(path).toUri().toString();
-        source =
+        String baseIri = options.baseIri() != null ? options.baseIri() : findUrl();
+source =
             RdfSource.of(
                     name,
                     options.format() != null ? options.format() : detectFormat(input),
@@ -111,7 +114,11 @@ final class InputDocument implements AutoCloseable {
     }
   }
 
-  /** Throws unless the stream, which has ended, was the file as it was at the start of the load. */
+  private @Nullable String findUrl() throws IOException {
+    return stored != null ? stored.getUrl() : path == null ? null : FilePaths.normalizePath(path).toUri().toString();
+  }
+
+/** Throws unless the stream, which has ended, was the file as it was at the start of the load. */
   void checkFullyRead() throws IOException {
     // Some file systems give the size 0 to files whose contents they generate.
     if (getByteCount() > 0 && readByteCount.get() != getByteCount()) {
@@ -124,6 +131,9 @@ final class InputDocument implements AutoCloseable {
 
   /** Throws if the file that was read has changed since the start of the load. */
   void checkFileUnchanged() throws IOException {
+if (stored != null) {
+stored.checkUnchanged();
+}
     if (path == null || attributes == null) {
       return;
     }
@@ -158,6 +168,10 @@ final class InputDocument implements AutoCloseable {
   }
 
   private InputStream openRawStream() throws IOException {
+if (stored != null) {
+stored.checkUnchanged();
+return stored.openStream();
+}
     if (path == null || attributes == null) {
       return requireNonNull(spool).openStream();
     }

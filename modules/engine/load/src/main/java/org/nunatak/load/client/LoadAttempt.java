@@ -1,5 +1,7 @@
 package org.nunatak.load.client;
 
+import java.util.function.LongConsumer;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.time.Duration;
@@ -55,6 +57,7 @@ import org.nunatak.storage.key.IndexOrder;
 /** One attempt of a {@link BulkLoad} to send its documents to the nodes and to commit them. */
 final class LoadAttempt implements AutoCloseable {
   private static final int MAX_READER_COUNT = 16;
+private static final int BYTES_PER_READER = 24 << 20;
   private static final int MAX_PART_COUNT = 192;
 
   private static final int COUNT_ATTEMPT_LIMIT = 3;
@@ -65,6 +68,8 @@ final class LoadAttempt implements AutoCloseable {
   private final List<InputDocument> documents;
   private final List<DocumentSender> senders;
   private final boolean reservesGraphs;
+private final long partMemoryBytes;
+private final LongConsumer publicationGuard;
   private final Consumer<String> warningListener;
   private final InputBlankQuads blankQuads;
   private final SendTotals totals;
@@ -95,13 +100,14 @@ final class LoadAttempt implements AutoCloseable {
       LoadConnection endpoint,
       List<InputDocument> documents,
       LoadOptions options,
-      boolean reservesGraphs,
-      Consumer<String> warningListener) {
+      boolean reservesGraphs, long partMemoryBytes, LongConsumer publicationGuard, Consumer<String> warningListener) {
+this.partMemoryBytes = partMemoryBytes;
+this.publicationGuard = publicationGuard;
     this.options = options;
     this.documents = documents;
     this.reservesGraphs = reservesGraphs;
     this.warningListener = warningListener;
-    blankQuads = new InputBlankQuads(options.isReplacement());
+    blankQuads = new InputBlankQuads(options.isReplacement(), partMemoryBytes * 3 / 2);
     NodeList nodeList =
         endpoint
             .withRetryTimeout(SessionPool.OUTAGE_TIMEOUT)
@@ -131,7 +137,7 @@ final class LoadAttempt implements AutoCloseable {
     preferredNodes.addAll(avoidedNodes);
 int partLimit =
         Math.clamp(
-            NodeMemory.getProcessHeapBytes() / 6 / options.partByteCount(), 2, MAX_PART_COUNT);
+            partMemoryBytes / options.partByteCount(), 2, MAX_PART_COUNT);
     sessions =
         new SessionPool(
             preferredNodes,
@@ -160,6 +166,7 @@ Result run() throws InterruptedException {
     List<StagedData> stagedData;
     try {
       stagedData = stageInput();
+publicationGuard.accept(group.getLoadId());
     } catch (RuntimeException | InterruptedException failure) {
       group.abort(String.valueOf(failure.getMessage()));
       throw failure;
@@ -523,7 +530,7 @@ sessions.setSoleBusySession(null);
     int readerCount =
         Math.min(
             incompleteSenders.size(),
-            Math.clamp(Runtime.getRuntime().availableProcessors(), 4, MAX_READER_COUNT));
+            Math.clamp(partMemoryBytes / BYTES_PER_READER, 1, Math.clamp(Runtime.getRuntime().availableProcessors(), 4, MAX_READER_COUNT)));
     List<CompletableFuture<Void>> readers = new ArrayList<>();
     for (int index = 0; index < readerCount; index++) {
       // Decompression keeps a thread busy, so readers are platform threads.

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import org.apache.commons.io.function.IOSupplier;
 import org.nunatak.load.parse.Decompression;
 import org.nunatak.runtime.StoreException;
 
@@ -38,12 +39,16 @@ final class SkippedFiles {
   private SkippedFiles() {}
 
   static boolean mayHoldStatements(Path file) {
-    String name = String.valueOf(file.getFileName());
-    if (!LISTED_NAME.matcher(name).matches() || !Files.isRegularFile(file)) {
+    return !Files.isRegularFile(file) || mayHoldStatements(String.valueOf(file.getFileName()), () -> Files.newInputStream(file));
+  }
+
+  /** {@code name} is the last component of the file's path. */
+  static boolean mayHoldStatements(String name, IOSupplier<InputStream> opener) {
+    if (!LISTED_NAME.matcher(name).matches()) {
       return true;
     }
-    try (InputStream input = Files.newInputStream(file)) {
-      byte[] content = Decompression.decompress(input, name).readNBytes(MAX_FILE_BYTES + 1);
+    try (InputStream input = opener.get()) {
+byte[] content = Decompression.decompressOnNode(input, name).readNBytes(MAX_FILE_BYTES + 1);
       String text = new String(content, StandardCharsets.UTF_8);
       // NUL shows an archive, a binary format of RDF, UTF-16 or UTF-32.
       return content.length > MAX_FILE_BYTES

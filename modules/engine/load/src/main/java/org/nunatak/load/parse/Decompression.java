@@ -28,7 +28,9 @@ public final class Decompression {
   /** The length of the longest signature, that of xz. */
   private static final int SIGNATURE_BYTES = 6;
 
-  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int NO_MEMORY_LIMIT = -1;
+private static final int NODE_MEMORY_LIMIT_KIBIBYTES = 66 << 10;
+private static final int BUFFER_BYTES = 64 << 10;
   private static final int PEEK_BYTES = 8 << 10;
   private static final Set<String> COMPRESSIONS =
       Set.of(
@@ -42,16 +44,21 @@ public final class Decompression {
   /** Recognizes the compression, if any, by the first bytes. Errors start with {@code name}. */
   public static BufferedInputStream decompress(InputStream rawInput, String name)
       throws IOException {
-    return decompress(rawInput, name, COMPRESSIONS);
+    return decompress(rawInput, name, COMPRESSIONS, NO_MEMORY_LIMIT);
+  }
+
+  /** Like {@link #decompress}, but refuses xz data that needs more heap than the highest preset. */
+  public static BufferedInputStream decompressOnNode(InputStream rawInput, String name) throws IOException {
+    return decompress(rawInput, name, COMPRESSIONS, NODE_MEMORY_LIMIT_KIBIBYTES);
   }
 
   /** Like {@link #decompress}, but refuses the other formats, whose input chooses their memory. */
   public static InputStream decompressIfGzip(InputStream input, String name) throws IOException {
-    return decompress(input, name, Set.of(CompressorStreamFactory.GZIP));
+    return decompress(input, name, Set.of(CompressorStreamFactory.GZIP), NO_MEMORY_LIMIT);
   }
 
   private static BufferedInputStream decompress(
-      InputStream rawInput, String name, Set<String> allowedCompressions) throws IOException {
+      InputStream rawInput, String name, Set<String> allowedCompressions, int memoryLimitKibibytes) throws IOException {
     BufferedInputStream input = new BufferedInputStream(rawInput, BUFFER_BYTES);
     byte[] start = peekBytes(input);
     if (start.length < SIGNATURE_BYTES && EXTENSION.matcher(name).find()) {
@@ -68,12 +75,12 @@ public final class Decompression {
     }
     return compression == null
         ? input
-        : new BufferedInputStream(new DecodedStream(input, compression, name), BUFFER_BYTES);
+        : new BufferedInputStream(new DecodedStream(input, compression, name, memoryLimitKibibytes), BUFFER_BYTES);
   }
 
   /** Like {@link #decompress}, for input that must be gzip. */
   public static InputStream decompressGzip(InputStream input, String name) throws IOException {
-    return new DecodedStream(input, CompressorStreamFactory.GZIP, name);
+    return new DecodedStream(input, CompressorStreamFactory.GZIP, name, NO_MEMORY_LIMIT);
   }
 
   /** Returns the next few kilobytes without consuming them. */
@@ -98,7 +105,7 @@ public final class Decompression {
     private final TaggedInputStream compressed;
     private final String description;
 
-    DecodedStream(InputStream input, String compression, String name) throws IOException {
+    DecodedStream(InputStream input, String compression, String name, int memoryLimitKibibytes) throws IOException {
       super(InputStream.nullInputStream());
       compressed = new TaggedInputStream(input);
       description =
@@ -107,7 +114,7 @@ public final class Decompression {
                   name, compression.equals(CompressorStreamFactory.GZIP) ? "gzip" : compression);
       try {
         in =
-            new CompressorStreamFactory(/* decompressUntilEof= */ true)
+            new CompressorStreamFactory(/* decompressUntilEof= */ true, memoryLimitKibibytes)
                 .createCompressorInputStream(
                     compression,
                     switch (compression) {

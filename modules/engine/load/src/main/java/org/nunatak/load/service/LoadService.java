@@ -1,5 +1,11 @@
 package org.nunatak.load.service;
 
+import java.io.ByteArrayInputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.load.protocol.InternalLoadMethods;
+
 import org.nunatak.load.retract.RetractionServer;
 
 import static java.util.Objects.requireNonNull;
@@ -110,6 +116,9 @@ public final class LoadService implements AutoCloseable {
 retractionServer = new RetractionServer(writers, graphScanner, shuffleServer);
     groups = new LoadGroups(writers, timeout, this::isPartitioned, signer);
     bindMethods();
+for (RpcMethod<InternalLoadMethods.Call, byte[]> method : List.of(InternalLoadMethods.CALL, InternalLoadMethods.BULK_CALL)) {
+      gateway.getTransport().register(method, Thread::startVirtualThread, call -> CompletableFuture.completedFuture(handleInternalCall(call)));
+    }
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -124,7 +133,7 @@ retractionServer = new RetractionServer(writers, graphScanner, shuffleServer);
   }
 
   private void bindMethods() {
-    bind(LoadMethods.LIST_NODES, (_, _, _) -> listNodes());
+    bind(LoadMethods.LIST_NODES, (_, _, _) -> listNodes(NodeInfo::httpUrl));
     bind(LoadMethods.OPEN_SESSION, (loaderId, _, user) -> openSession(loaderId, user));
     bind(LoadMethods.POLL_SESSION, (poll, _, user) -> pollSession(poll, user));
     bind(
@@ -273,7 +282,21 @@ retractionServer = new RetractionServer(writers, graphScanner, shuffleServer);
     }
   }
 
-  public List<LoadStatus> listLoads() {
+  private byte[] handleInternalCall(InternalLoadMethods.Call call) {
+    if (timer.isShutdown()) {
+      throw new StoreException(StoreException.Code.UNAVAILABLE, "the node is stopping");
+    }
+    if (call.methodName().equals(LoadMethods.LIST_NODES.name())) {
+      return LoadMethods.LIST_NODES.responseCodec().encode(listNodes(node -> Long.toString(node.getNodeId())));
+    }
+    try {
+      return handleRequest(call.methodName(), new ByteArrayInputStream(call.body()), Deadline.createUnlimited(), new LoadUser(call.user(), GraphAccess.UNRESTRICTED));
+    } catch (IOException failure) {
+      throw new StoreException(StoreException.Code.UNAVAILABLE, failure.toString());
+    }
+  }
+
+public List<LoadStatus> listLoads() {
     return sessions.values().stream().map(LoadSession::getStatus).toList();
   }
 
@@ -292,7 +315,7 @@ retractionServer = new RetractionServer(writers, graphScanner, shuffleServer);
     return isCancelled;
   }
 
-  private NodeList listNodes() {
+  private NodeList listNodes(Function<NodeInfo, String> getAddress) {
     List<NodeInfo> nodes =
         gateway.getClusterState().getNodes().stream()
             .filter(node -> node.state() != NodeInfo.State.LOST)
@@ -301,7 +324,7 @@ retractionServer = new RetractionServer(writers, graphScanner, shuffleServer);
                     || !gateway.getPeerMonitor().hasSlowDisk(node.getNodeId()))
             .toList();
     return new NodeList(
-        Lists.transform(nodes, NodeInfo::httpUrl),
+        nodes.stream().map(getAddress).toList(),
         Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()),
         IntStream.range(0, nodes.size())
             .filter(index -> isAvoided(nodes.get(index).getNodeId()))

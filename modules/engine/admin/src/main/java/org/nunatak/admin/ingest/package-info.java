@@ -1,0 +1,2 @@
+/** Loads that the nodes read from shared storage, as jobs. */
+package org.nunatak.admin.ingest;
