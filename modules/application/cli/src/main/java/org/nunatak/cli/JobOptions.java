@@ -96,7 +96,7 @@ final class JobOptions {
           case "verify" -> "Verified the backups up to %1$d";
           case "export" -> "Exported %3$,d statements, %4$s, of snapshot %2$d";
           case "load" -> "Loaded %3$,d statements at snapshot %2$d";
-default -> "Restored %3$,d statements from backup %1$d, at timestamp %2$d";
+          default -> "Restored %3$,d statements from backup %1$d, at timestamp %2$d";
         };
     return String.format(
         Locale.ROOT,

@@ -53,7 +53,7 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
-@Mixin private JobOptions job = new JobOptions();
+  @Mixin private JobOptions job = new JobOptions();
 
   @Option(
       names = "--graph",
@@ -130,7 +130,7 @@ final class LoadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-if (inputs.stream().anyMatch(job::isShared)) {
+    if (inputs.stream().anyMatch(job::isShared)) {
       runJob();
       return 0;
     }
@@ -149,15 +149,21 @@ if (inputs.stream().anyMatch(job::isShared)) {
 
   private void runJob() throws IOException {
     if (inputs.size() > 1 || skipsInvalidLines || group != null || !contextEntries.isEmpty()) {
-      throw new CommandException("a load from shared storage takes one file or directory, and none of --skip-invalid, --join and --jsonld-context");
+      throw new CommandException(
+          "a load from shared storage takes one file or directory, and none of --skip-invalid, --join and --jsonld-context");
     }
     NodeClient client = endpoint.createClient();
-    job.runJob(client, JobOptions.createRequest(client, "load", inputs.getFirst())
-        .addParameter("graph", graphIri).addParameter("format", formatName).addParameter("base", baseIri)
-        .addParameter("replace", replacesGraph).addParameter("replace-named-graphs", replacesNamedGraphs));
+    job.runJob(
+        client,
+        JobOptions.createRequest(client, "load", inputs.getFirst())
+            .addParameter("graph", graphIri)
+            .addParameter("format", formatName)
+            .addParameter("base", baseIri)
+            .addParameter("replace", replacesGraph)
+            .addParameter("replace-named-graphs", replacesNamedGraphs));
   }
 
-private void printResult(BulkLoad.Result result, long startNanos) {
+  private void printResult(BulkLoad.Result result, long startNanos) {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     // One write keeps the lines of loaders that share a terminal apart.
     System.out.print(

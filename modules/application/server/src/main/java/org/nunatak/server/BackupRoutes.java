@@ -1,13 +1,11 @@
 package org.nunatak.server;
 
-import java.util.Arrays;
-import org.nunatak.load.parse.RdfFormat;
-
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
@@ -21,6 +19,7 @@ import org.nunatak.admin.backup.RoleDigests;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.runtime.AuditLog;
@@ -101,7 +100,15 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
         (exchange, location) ->
             startJob(exchange, new JobRequest.Verify(location), ClusterJob.NO_HOLD));
     addJobRoute(routes, "archive", this::startArchive);
-addJobRoute(routes, "load", this::startLoad, "graph", "format", "base", "replace", "replace-named-graphs");
+    addJobRoute(
+        routes,
+        "load",
+        this::startLoad,
+        "graph",
+        "format",
+        "base",
+        "replace",
+        "replace-named-graphs");
     addJobRoute(routes, "restore", this::startRestore, "backup", "until", "graph", "default");
   }
 
@@ -144,9 +151,9 @@ addJobRoute(routes, "load", this::startLoad, "graph", "format", "base", "replace
           AdminRoutes.refuseIdempotencyKey(exchange);
           String location = exchange.getParameters().getRequired("location");
           // The location of a load may be a file, which the start of the job checks.
-if (!kind.equals("load")) {
-service.checkLocation(location);
-}
+          if (!kind.equals("load")) {
+            service.checkLocation(location);
+          }
           LoggingEventBuilder event =
               AuditLog.startEvent("start-job", exchange.getPrincipal().name())
                   .addKeyValue("kind", kind)
@@ -200,14 +207,25 @@ service.checkLocation(location);
     String formatName = exchange.getParameters().get("format");
     RdfFormat format = formatName == null ? null : RdfFormat.findByName(formatName);
     if (formatName != null && format == null) {
-      throw new HttpException(400, "format is '%s', expected one of %s".formatted(formatName, Arrays.stream(RdfFormat.values()).map(RdfFormat::getName).toList()));
+      throw new HttpException(
+          400,
+          "format is '%s', expected one of %s"
+              .formatted(
+                  formatName, Arrays.stream(RdfFormat.values()).map(RdfFormat::getName).toList()));
     }
-    return startJob(exchange,
-        new JobRequest.Load(location, format, exchange.getParameters().get("graph"), exchange.getParameters().get("base"), exchange.getParameters().getFlag("replace"), exchange.getParameters().getFlag("replace-named-graphs")),
+    return startJob(
+        exchange,
+        new JobRequest.Load(
+            location,
+            format,
+            exchange.getParameters().get("graph"),
+            exchange.getParameters().get("base"),
+            exchange.getParameters().getFlag("replace"),
+            exchange.getParameters().getFlag("replace-named-graphs")),
         ClusterJob.NO_HOLD);
   }
 
-private JobReport startRestore(HttpExchange exchange, String location) {
+  private JobReport startRestore(HttpExchange exchange, String location) {
     GraphSelection graphs = AdminRoutes.findGraphSelection(exchange);
     OptionalLong backupNumber = exchange.getParameters().getLong("backup");
     String target = exchange.getParameters().get("until");

@@ -116,7 +116,7 @@ class SecurityTest {
                   "POST /jobs/archive",
                   "POST /jobs/backup",
                   "POST /jobs/export",
-"POST /jobs/load",
+                  "POST /jobs/load",
                   "POST /jobs/restore",
                   "POST /jobs/verify",
                   "GET /restore",

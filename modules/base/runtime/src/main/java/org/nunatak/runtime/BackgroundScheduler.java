@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * grows by a quarter in each other one. Every class gets its guaranteed rate, even beyond the
  * budget, and the active ones divide the remainder by weight.
  *
- * <p>Requests can miss their target for other reasons than background work. So loads also have a budget of their own, which falls only while requests are slower than without them.
+ * <p>Requests can miss their target for other reasons than background work. So loads also have a
+ * budget of their own, which falls only while requests are slower than without them.
  */
 public final class BackgroundScheduler {
   private static final long INTERVAL_NANOS = OverloadController.INTERVAL.toNanos();
@@ -26,7 +27,9 @@ public final class BackgroundScheduler {
   private static final double DECREASE_FACTOR = 0.5;
   private static final double INCREASE_FACTOR = 1.25;
 
-  /** A load on many nodes needs only a small part of each, and its signal lags by a second or more. */
+  /**
+   * A load on many nodes needs only a small part of each, and its signal lags by a second or more.
+   */
   private static final double MIN_LOAD_CORE_FRACTION = 1.0 / 1024;
 
   private static final double LOAD_DECREASE_FACTOR = 0.85;
@@ -39,7 +42,7 @@ public final class BackgroundScheduler {
   private final OverloadController overloadController;
   private final List<WorkAccount> accounts;
   private final AtomicReference<Budget> budget;
-private final AtomicReference<Budget> loadBudget;
+  private final AtomicReference<Budget> loadBudget;
 
   public BackgroundScheduler(
       LongSupplier nanoClock, int coreCount, OverloadController overloadController) {
@@ -47,7 +50,7 @@ private final AtomicReference<Budget> loadBudget;
     this.coreCount = coreCount;
     this.overloadController = overloadController;
     budget = new AtomicReference<>(new Budget(nanoClock.getAsLong(), MAX_CORE_FRACTION));
-loadBudget = new AtomicReference<>(new Budget(nanoClock.getAsLong(), MIN_LOAD_CORE_FRACTION));
+    loadBudget = new AtomicReference<>(new Budget(nanoClock.getAsLong(), MIN_LOAD_CORE_FRACTION));
     accounts =
         Stream.of(WorkClass.values())
             .map(workClass -> new WorkAccount(workClass, nanoClock, this::allocateCores))
@@ -93,7 +96,10 @@ loadBudget = new AtomicReference<>(new Budget(nanoClock.getAsLong(), MIN_LOAD_CO
       }
     }
     double sharedCores = Math.max(0, spareCores) * account.workClass.weight / weightSum;
-    return account.getGuaranteedCores() + (account.workClass == WorkClass.LOAD ? Math.max(sharedCores, updateLoadBudget(account.isActive(nowNanos), nowNanos)) : sharedCores);
+    return account.getGuaranteedCores()
+        + (account.workClass == WorkClass.LOAD
+            ? Math.max(sharedCores, updateLoadBudget(account.isActive(nowNanos), nowNanos))
+            : sharedCores);
   }
 
   /** Returns the cores that a load may use beyond its guarantee without delaying requests. */
@@ -103,7 +109,10 @@ loadBudget = new AtomicReference<>(new Budget(nanoClock.getAsLong(), MIN_LOAD_CO
     double coreFraction = previous.coreFraction;
     if (intervalCount > 0) {
       // An interval in which the load did not run says nothing in favour of a higher rate.
-      double factor = isLoadActive && !overloadController.isDelayedByLoad() ? LOAD_INCREASE_FACTOR : Math.pow(LOAD_DECREASE_FACTOR, (double) intervalCount);
+      double factor =
+          isLoadActive && !overloadController.isDelayedByLoad()
+              ? LOAD_INCREASE_FACTOR
+              : Math.pow(LOAD_DECREASE_FACTOR, (double) intervalCount);
       coreFraction = Math.clamp(coreFraction * factor, MIN_LOAD_CORE_FRACTION, MAX_CORE_FRACTION);
       loadBudget.compareAndSet(previous, new Budget(nowNanos, coreFraction));
       if (isLoadActive && coreFraction > 2 * MIN_LOAD_CORE_FRACTION) {
@@ -111,5 +120,5 @@ loadBudget = new AtomicReference<>(new Budget(nanoClock.getAsLong(), MIN_LOAD_CO
       }
     }
     return coreCount * (coreFraction - MIN_LOAD_CORE_FRACTION);
-}
+  }
 }

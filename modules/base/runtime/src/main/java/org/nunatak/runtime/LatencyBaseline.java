@@ -4,13 +4,16 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Tracks one quantile of the latency of requests while no load competes with them, and detects when
- * a load raises it. See journal/load-pacing.md. Thread-safe, except that calls of {@link #finishInterval} must not overlap.
+ * a load raises it. See journal/load-pacing.md. Thread-safe, except that calls of {@link
+ * #finishInterval} must not overlap.
  */
 final class LatencyBaseline {
   /** A load may raise the quantile by this factor. */
   private static final double TOLERATED_FACTOR = 1.3;
 
-  /** A window has this many requests above the quantile, so that one more or less decides little. */
+  /**
+   * A window has this many requests above the quantile, so that one more or less decides little.
+   */
   private static final int TAIL_REQUESTS_PER_WINDOW = 8;
 
   /** The change of the estimate's logarithm per request above it. */
@@ -46,13 +49,23 @@ final class LatencyBaseline {
    * @param targetNanos a latency that is always tolerated
    */
   void finishInterval(long requestCount, boolean isBaseline, long targetNanos) {
-    double step = LEARNING_RATE * ((double) aboveBaselineCount.sumThenReset() - tailFraction * (double) requestCount);
-    baselineNanos = Math.max((double) targetNanos / TOLERATED_FACTOR, baselineNanos * (isBaseline ? Math.exp(Math.clamp(step, -MAX_STEP, MAX_STEP)) : 1));
+    double step =
+        LEARNING_RATE
+            * ((double) aboveBaselineCount.sumThenReset() - tailFraction * (double) requestCount);
+    baselineNanos =
+        Math.max(
+            (double) targetNanos / TOLERATED_FACTOR,
+            baselineNanos * (isBaseline ? Math.exp(Math.clamp(step, -MAX_STEP, MAX_STEP)) : 1));
     double windowCount = Math.max(TAIL_REQUESTS_PER_WINDOW / tailFraction, (double) requestCount);
-    delayedFraction = (delayedFraction * (windowCount - (double) requestCount) + (double) delayedCount.sumThenReset()) / windowCount;
+    delayedFraction =
+        (delayedFraction * (windowCount - (double) requestCount)
+                + (double) delayedCount.sumThenReset())
+            / windowCount;
   }
 
-  /** Returns whether the quantile of recent requests exceeds the baseline by more than is tolerated. */
+  /**
+   * Returns whether the quantile of recent requests exceeds the baseline by more than is tolerated.
+   */
   boolean isExceeded() {
     return delayedFraction > tailFraction;
   }

@@ -1,8 +1,7 @@
 package org.nunatak.runtime;
 
-import java.util.List;
-
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,7 +22,7 @@ public final class OverloadController {
   private static final long INTERVAL_NANOS = INTERVAL.toNanos();
   private static final long SERVING_HOLD_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long LOAD_EFFECT_NANOS = Duration.ofSeconds(2).toNanos();
-private static final double MIN_SERVING_REQUESTS_PER_SECOND = 10;
+  private static final double MIN_SERVING_REQUESTS_PER_SECOND = 10;
   private static final double BUSY_REQUESTS_PER_CORE_SECOND = 10;
 
   /** One slow request among this many is less than 1%. */
@@ -41,7 +40,8 @@ private static final double MIN_SERVING_REQUESTS_PER_SECOND = 10;
   private final int coreCount;
   private final LongAdder requestCount = new LongAdder();
   private final LongAdder slowRequestCount = new LongAdder();
-private final List<LatencyBaseline> baselines = List.of(new LatencyBaseline(0.1), new LatencyBaseline(0.01));
+  private final List<LatencyBaseline> baselines =
+      List.of(new LatencyBaseline(0.1), new LatencyBaseline(0.01));
 
   /** No lock guards it, because a request must not wait for a preempted background thread. */
   private final AtomicReference<Signals> signals;
@@ -51,12 +51,12 @@ private final List<LatencyBaseline> baselines = List.of(new LatencyBaseline(0.1)
   /** The time until which latencies may reflect a load above its guaranteed rate. */
   private volatile long loadEffectEndNanos;
 
-public OverloadController(LongSupplier nanoClock, int coreCount) {
+  public OverloadController(LongSupplier nanoClock, int coreCount) {
     this.nanoClock = nanoClock;
     this.coreCount = coreCount;
     long nowNanos = nanoClock.getAsLong();
     loadEffectEndNanos = nowNanos;
-signals = new AtomicReference<>(new Signals(nowNanos, 0, false, 0, nowNanos));
+    signals = new AtomicReference<>(new Signals(nowNanos, 0, false, 0, nowNanos));
   }
 
   /** Sets the p99 of short requests above which the node is under pressure. */
@@ -68,9 +68,9 @@ signals = new AtomicReference<>(new Signals(nowNanos, 0, false, 0, nowNanos));
   public void recordRequest(long latencyNanos) {
     updateSignals();
     requestCount.increment();
-for (LatencyBaseline baseline : baselines) {
-baseline.recordRequest(latencyNanos);
-}
+    for (LatencyBaseline baseline : baselines) {
+      baseline.recordRequest(latencyNanos);
+    }
     if (latencyNanos > latencyTargetNanos) {
       slowRequestCount.increment();
     }
@@ -119,7 +119,7 @@ baseline.recordRequest(latencyNanos);
     loadEffectEndNanos = nanoClock.getAsLong() + LOAD_EFFECT_NANOS;
   }
 
-private Signals updateSignals() {
+  private Signals updateSignals() {
     Signals previous = Objects.requireNonNull(signals.get());
     long nowNanos = nanoClock.getAsLong();
     long elapsedNanos = nowNanos - previous.endNanos;
@@ -148,7 +148,9 @@ private Signals updateSignals() {
     if (signals.compareAndSet(previous, next)) {
       slowRequestCount.add(-slowCount);
       requestCount.add(-totalCount);
-baselines.forEach(baseline -> baseline.finishInterval(totalCount, nowNanos - loadEffectEndNanos >= 0, latencyTargetNanos));
+      baselines.forEach(baseline ->
+          baseline.finishInterval(
+              totalCount, nowNanos - loadEffectEndNanos >= 0, latencyTargetNanos));
     }
     return next;
   }

@@ -1,14 +1,13 @@
 package org.nunatak.runtime;
 
-import java.util.function.DoubleUnaryOperator;
-import java.util.Random;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 final class BackgroundSchedulerTest {
@@ -82,7 +81,8 @@ final class BackgroundSchedulerTest {
   }
 
   /**
-   * Returns the mean cores of a load beside 100 requests per second, which take 50 ms on average without it. {@code addedDelay} maps its cores to the fraction that it adds.
+   * Returns the mean cores of a load beside 100 requests per second, which take 50 ms on average
+   * without it. {@code addedDelay} maps its cores to the fraction that it adds.
    */
   private double measureLoadCores(DoubleUnaryOperator addedDelay) {
     Random random = new Random(1);
@@ -94,13 +94,14 @@ final class BackgroundSchedulerTest {
       nowNanos += 10 * STEP_NANOS;
       double cores = account.getAllocatedCores();
       account.chargeNanos((long) (Math.min(cores, CORE_COUNT) * 10 * STEP_NANOS));
-      controller.recordRequest((long) (50e6 * random.nextExponential() * (1 + addedDelay.applyAsDouble(cores))));
+      controller.recordRequest(
+          (long) (50e6 * random.nextExponential() * (1 + addedDelay.applyAsDouble(cores))));
       coreSum += index < 0 ? 0 : cores;
     }
     return coreSum / requestCount;
   }
 
-@Test
+  @Test
   void detectsSlowRequestsOfWhichNoIntervalHasTwo() {
     for (int index = 0; index < 200; index++) {
       nowNanos += 50 * STEP_NANOS;

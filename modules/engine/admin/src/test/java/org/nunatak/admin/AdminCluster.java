@@ -1,11 +1,5 @@
 package org.nunatak.admin;
 
-import org.nunatak.protocol.ClusterJob;
-import org.nunatak.runtime.Codecs;
-import org.nunatak.admin.job.JobState;
-import org.nunatak.protocol.LeaderMethods;
-import org.nunatak.load.service.LoadService;
-
 import com.google.common.reflect.Reflection;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -30,23 +24,28 @@ import org.nunatak.admin.backup.BackupDirectory;
 import org.nunatak.admin.backup.BackupService;
 import org.nunatak.admin.backup.BackupSummary;
 import org.nunatak.admin.backup.RestoreReport;
+import org.nunatak.admin.job.JobState;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
@@ -74,7 +73,7 @@ final class AdminCluster implements AutoCloseable {
   private final List<AdminService> services = new ArrayList<>();
   private final List<BackupService> backupServices = new ArrayList<>();
   private final List<BulkWriters> bulkWriters = new ArrayList<>();
-private final List<LoadService> loadServices = new ArrayList<>();
+  private final List<LoadService> loadServices = new ArrayList<>();
 
   AdminCluster(Path directory, int nodeCount) {
     this(directory, nodeCount, FileDisk::new);
@@ -159,17 +158,21 @@ private final List<LoadService> loadServices = new ArrayList<>();
         new AdminService(
             observeCalls(gateway), bulkWriters.get(index), order, CHANGE_BUFFER_LIMIT));
     GraphScanner scanner = new GraphScanner(gateway);
-loadServices.add(index, new LoadService(bulkWriters.get(index), scanner, TIMEOUT, () -> true, new byte[0]));
-backupServices.add(index, new BackupService(
+    loadServices.add(
+        index, new LoadService(bulkWriters.get(index), scanner, TIMEOUT, () -> true, new byte[0]));
+    backupServices.add(
+        index,
+        new BackupService(
             services.get(index),
-            bulkWriters.get(index), scanner,
+            bulkWriters.get(index),
+            scanner,
             new StorageRoots(List.of(backupRoot.toString()), null)));
   }
 
   /** Closes the services of a node, which goes on answering, as it does during a shutdown. */
   void stopServices(int index) {
     backupServices.remove(index).close();
-loadServices.remove(index).close();
+    loadServices.remove(index).close();
     services.remove(index).close();
     bulkWriters.remove(index).close();
   }
@@ -312,7 +315,7 @@ loadServices.remove(index).close();
     backupServices.forEach(BackupService::close);
     services.forEach(AdminService::close);
     loadServices.forEach(LoadService::close);
-bulkWriters.forEach(BulkWriters::close);
+    bulkWriters.forEach(BulkWriters::close);
     nodes.close();
   }
 
@@ -339,10 +342,7 @@ bulkWriters.forEach(BulkWriters::close);
             Codecs.of(JobState.class).encode(running),
             job.loadId(),
             0);
-    getGateway()
-        .getLeaderClient()
-        .submitChange(LeaderMethods.PUT_JOB, transferred, TIMEOUT)
-        .join();
+    getGateway().getLeaderClient().submitChange(LeaderMethods.PUT_JOB, transferred, TIMEOUT).join();
     while (getJob(jobId).version() < transferred.version()) {
       Thread.sleep(10);
     }
@@ -351,6 +351,4 @@ bulkWriters.forEach(BulkWriters::close);
   ClusterJob getJob(long jobId) {
     return getGateway().getClusterState().getMetadata().findJob(jobId);
   }
-
-
 }

@@ -35,15 +35,12 @@ import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
-import org.nunatak.runtime.Codec;
-import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Deadline;
 
 /** A job that restores graphs commits at most once, and only while it runs. */
 @Timeout(120)
 class GraphRestoreJobTest {
   private static final String STATEMENT = "<urn:s> <urn:p> <urn:o> .\n";
-  
 
   @TempDir Path directory;
   private final CompletableFuture<BulkCommit> pausedLoad = new CompletableFuture<>();

@@ -1,30 +1,31 @@
 package org.nunatak.admin;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.nunatak.gateway.bulk.BulkCommit;
-import org.nunatak.protocol.ClusterJob;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.Files;
 import java.util.zip.GZIPOutputStream;
-import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobService;
-import java.util.List;
-import java.util.OptionalLong;
-import java.io.OutputStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.nunatak.gateway.bulk.BulkCommit;
+import org.nunatak.protocol.ClusterJob;
 
 /** A job loads all files of a location in one commit, at most once, and only while it runs. */
 @Timeout(120)
@@ -56,7 +57,8 @@ class LoadJobTest {
     // The first file has several ranges and parts.
     writeFile("a.nq", AdminCluster.generateQuads(0, 15_000));
     writeFile("b/c.nq", AdminCluster.generateQuads(15_000, 15_100));
-    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(input.resolve("d.nq.gz")))) {
+    try (OutputStream output =
+        new GZIPOutputStream(Files.newOutputStream(input.resolve("d.nq.gz")))) {
       output.write(AdminCluster.generateQuads(15_100, 15_200).getBytes(StandardCharsets.UTF_8));
     }
     writeFile("README.md", "The files of the release");
@@ -66,7 +68,10 @@ class LoadJobTest {
 
     assertThat(job.taskCount()).isEqualTo(3);
     assertThat(job.result().statementCount()).isEqualTo(4 * 15_200);
-    assertThat(AdminCluster.parseQuads(exportText()).equals(AdminCluster.parseQuads(AdminCluster.generateQuads(0, 15_200)))).isTrue();
+    assertThat(
+            AdminCluster.parseQuads(exportText())
+                .equals(AdminCluster.parseQuads(AdminCluster.generateQuads(0, 15_200))))
+        .isTrue();
     assertThat(cluster.checkConsistency().problems()).isEmpty();
   }
 
@@ -98,8 +103,10 @@ class LoadJobTest {
   @Test
   void refusesALocationFromWhichItWouldOmitOrLeakData() throws IOException {
     assertThatThrownBy(() -> startJob(input, false)).hasMessageContaining("has no file");
-    assertThatThrownBy(() -> startJob(input.resolve("absent.nt"), false)).hasMessageContaining("is absent");
-    assertThatThrownBy(() -> startJob(directory.resolveSibling("a.nt"), false)).hasMessageContaining("not within");
+    assertThatThrownBy(() -> startJob(input.resolve("absent.nt"), false))
+        .hasMessageContaining("is absent");
+    assertThatThrownBy(() -> startJob(directory.resolveSibling("a.nt"), false))
+        .hasMessageContaining("not within");
     writeThreeFiles();
     writeFile("d.nt.part", BLANK_STATEMENT);
     assertThatThrownBy(() -> startJob(input, false)).hasMessageContaining("may hold statements");
@@ -113,7 +120,8 @@ class LoadJobTest {
     long jobId = startPausedJob();
     Files.setLastModifiedTime(input.resolve("b.nt"), FileTime.fromMillis(0));
     resumption.complete(null);
-    assertThat(JobStorage.awaitJob(jobs, jobId, _ -> false).problem()).contains("changed during the load");
+    assertThat(JobStorage.awaitJob(jobs, jobId, _ -> false).problem())
+        .contains("changed during the load");
     assertThat(exportText()).isEmpty();
   }
 
@@ -121,7 +129,8 @@ class LoadJobTest {
   void commitsNothingAfterACancellation() throws Exception {
     assertThat(jobs.cancelJob(startPausedJob()).status()).isEqualTo("cancelled");
     resumption.complete(null);
-    assertThatThrownBy(pausedLoad.join().getOutcome()::join).isInstanceOf(CompletionException.class);
+    assertThatThrownBy(pausedLoad.join().getOutcome()::join)
+        .isInstanceOf(CompletionException.class);
     assertThat(exportText()).isEmpty();
   }
 
@@ -130,7 +139,8 @@ class LoadJobTest {
     long jobId = startPausedJob();
     cluster.transferJob(jobId);
     resumption.complete(null);
-    assertThatThrownBy(pausedLoad.join().getOutcome()::join).isInstanceOf(CompletionException.class);
+    assertThatThrownBy(pausedLoad.join().getOutcome()::join)
+        .isInstanceOf(CompletionException.class);
     awaitSuccess(jobId);
     assertThat(exportText().lines()).hasSize(3);
   }
@@ -161,17 +171,23 @@ class LoadJobTest {
   }
 
   private long startJob(Path location, boolean replacesGraph) {
-    return jobs.startJob(new JobRequest.Load(location.toString(), null, null, null, replacesGraph, false), ClusterJob.NO_HOLD, "admin", AdminCluster.TIMEOUT).id();
+    return jobs.startJob(
+            new JobRequest.Load(location.toString(), null, null, null, replacesGraph, false),
+            ClusterJob.NO_HOLD,
+            "admin",
+            AdminCluster.TIMEOUT)
+        .id();
   }
 
   /** Returns once all files are parsed. */
   private long startPausedJob() throws IOException {
     writeThreeFiles();
-    cluster.loadListener = load -> {
-      if (pausedLoad.complete(load)) {
-        resumption.join();
-      }
-    };
+    cluster.loadListener =
+        load -> {
+          if (pausedLoad.complete(load)) {
+            resumption.join();
+          }
+        };
     long jobId = startJob(input, false);
     pausedLoad.join();
     return jobId;

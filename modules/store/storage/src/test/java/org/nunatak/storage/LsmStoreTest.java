@@ -190,9 +190,22 @@ class LsmStoreTest {
     for (int night = 1; night <= 3; night++) {
       assertThat(store.getStatistics().compactedRowCount()).isLessThan(20_000);
       int predicate = 100 + night;
-      loadKeys(++timestamp, IntStream.range(0, 5000).mapToObj(index -> new Key(createKeys(20 * index, 20 * index + 1).getFirst().first(), predicate, index, 0)).distinct().sorted().toList());
+      loadKeys(
+          ++timestamp,
+          IntStream.range(0, 5000)
+              .mapToObj(index ->
+                  new Key(
+                      createKeys(20 * index, 20 * index + 1).getFirst().first(),
+                      predicate,
+                      index,
+                      0))
+              .distinct()
+              .sorted()
+              .toList());
       for (int second = 0; second < 30; second++) {
-        store.addVersions(StoreReads.createBatch(ORDER, new long[] {1L << 40, 1, ++timestamp, 0}, timestamp, false));
+        store.addVersions(
+            StoreReads.createBatch(
+                ORDER, new long[] {1L << 40, 1, ++timestamp, 0}, timestamp, false));
         store.setWatermark(timestamp);
         runMaintenance(Duration.ofSeconds(1));
       }
@@ -200,7 +213,7 @@ class LsmStoreTest {
     assertThat(store.getStatistics().compactedRowCount()).isGreaterThan(100_000);
   }
 
-@Test
+  @Test
   void scatteredCommitsKeepTheDepthAndTheRewrittenRowsBounded() {
     loadKeys(1, createKeys(0, 200_000));
     Random random = new Random(1);

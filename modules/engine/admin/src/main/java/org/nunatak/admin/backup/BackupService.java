@@ -1,7 +1,5 @@
 package org.nunatak.admin.backup;
 
-import org.nunatak.admin.ingest.LoadJobs;
-
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphSelection;
+import org.nunatak.admin.ingest.LoadJobs;
 import org.nunatak.admin.job.JobCheckpoint;
 import org.nunatak.admin.job.JobLoads;
 import org.nunatak.admin.job.JobRequest;
@@ -62,7 +61,7 @@ public final class BackupService implements AutoCloseable {
   private final ChangeCollector changeCollector;
   private final RestoreLoader restoreLoader;
   private final StreamedRestoreJobs streamedRestores;
-private final LoadJobs loadJobs;
+  private final LoadJobs loadJobs;
   private final JobService jobs;
 
   public BackupService(
@@ -87,7 +86,7 @@ private final LoadJobs loadJobs;
     changeCollector = new ChangeCollector(reads, roots, dispatcher, indexWriter);
     restoreLoader = new RestoreLoader(reads, bulkWriters, roots, dispatcher);
     streamedRestores = new StreamedRestoreJobs(gateway);
-loadJobs = new LoadJobs(gateway, roots, dispatcher);
+    loadJobs = new LoadJobs(gateway, roots, dispatcher);
     jobs = new JobService(gateway, this::prepareLocation, this::runJob, restoreLoader::discardRows);
   }
 
@@ -252,7 +251,7 @@ loadJobs = new LoadJobs(gateway, roots, dispatcher);
           backupJobs.createMarker(request.location(), jobId);
       case JobRequest.Export _ -> exportJobs.createMarker(request.location(), jobId);
       case JobRequest.Verify _ -> backupJobs.checkVerifiable(request.location());
-case JobRequest.Load load -> loadJobs.checkRequest(load);
+      case JobRequest.Load load -> loadJobs.checkRequest(load);
       default -> {} // The marker of a restore is its manifest.
     }
   }
@@ -263,7 +262,7 @@ case JobRequest.Load load -> loadJobs.checkRequest(load);
       case JobRequest.Verify(String location) -> backupJobs.verifyLocation(job, location);
       case JobRequest.Export request -> exportJobs.exportStatements(job, request);
       case JobRequest.Archive _ -> runArchive(job);
-case JobRequest.Load request -> loadJobs.runJob(job, request);
+      case JobRequest.Load request -> loadJobs.runJob(job, request);
       case JobRequest.Restore request when StreamedRestoreJobs.isStreamed(request) ->
           streamedRestores.runJob(job);
       case JobRequest.Restore request ->

@@ -165,7 +165,11 @@ final class JobExecutor implements AutoCloseable {
       } catch (StoreException outcome) {
         // Any other failure is the load's own, such as a conflict, and it has applied nothing.
         if (outcome.getCode() == StoreException.Code.TIMEOUT) {
-          problem = (state.request() instanceof JobRequest.Load ? "it is unknown whether the load has committed: " : "it is unknown whether the graphs were replaced: ") + problem;
+          problem =
+              (state.request() instanceof JobRequest.Load
+                      ? "it is unknown whether the load has committed: "
+                      : "it is unknown whether the graphs were replaced: ")
+                  + problem;
         }
       }
       if (result.isPresent()) {

@@ -19,7 +19,7 @@ public record JobLoads(Gateway gateway) {
 
   /** Returns the result of a job whose only commit has happened, or else aborts its load. */
   public Optional<JobResult> resolvePublication(JobState state) {
-    if ( !(state.checkpoint() instanceof JobCheckpoint.Publication checkpoint)
+    if (!(state.checkpoint() instanceof JobCheckpoint.Publication checkpoint)
         || checkpoint.loadId() == 0) {
       return Optional.empty();
     }
@@ -31,7 +31,9 @@ public record JobLoads(Gateway gateway) {
         ? Optional.empty()
         : Optional.of(
             new JobResult(
-                state.request() instanceof JobRequest.RestoreGraphs request ? request.backupNumber() : 0,
+                state.request() instanceof JobRequest.RestoreGraphs request
+                    ? request.backupNumber()
+                    : 0,
                 gateway.getTimelines().toTimestamp(position),
                 checkpoint.statementCount(),
                 0));

@@ -1,11 +1,10 @@
 package org.nunatak.admin.job;
 
-import org.nunatak.load.parse.RdfFormat;
-import org.nunatak.load.parse.RdfSource;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.GraphSelection;
+import org.nunatak.load.parse.RdfFormat;
+import org.nunatak.load.parse.RdfSource;
 import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 
@@ -19,7 +18,7 @@ public sealed interface JobRequest {
       case Verify _ -> "verify";
       case Export _ -> "export";
       case Archive _ -> "archive";
-case Load _ -> "load";
+      case Load _ -> "load";
       case Restore _, RestoreGraphs _ -> "restore";
     };
   }
@@ -54,18 +53,26 @@ case Load _ -> "load";
       implements JobRequest {}
 
   /**
-   * Loads the RDF files at or below {@code location} in one commit. The other components are those of {@link org.nunatak.load.client.LoadOptions}.
+   * Loads the RDF files at or below {@code location} in one commit. The other components are those
+   * of {@link org.nunatak.load.client.LoadOptions}.
    */
   @Since(6)
   @Tag(0xB107)
-  record Load(String location, @Nullable RdfFormat format, @Nullable String graphIri, @Nullable String baseIri, boolean replacesGraph, boolean replacesNamedGraphs) implements JobRequest {
+  record Load(
+      String location,
+      @Nullable RdfFormat format,
+      @Nullable String graphIri,
+      @Nullable String baseIri,
+      boolean replacesGraph,
+      boolean replacesNamedGraphs)
+      implements JobRequest {
     public Load {
       RdfSource.checkAbsolute("graph", graphIri);
       RdfSource.checkAbsolute("base", baseIri);
     }
   }
 
-/**
+  /**
    * The changes at the source's positions (afterPosition, throughPosition], which the records
    * [firstSequence, lastSequence] of one archive hold.
    *

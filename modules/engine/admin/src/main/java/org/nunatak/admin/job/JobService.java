@@ -207,7 +207,9 @@ public final class JobService implements AutoCloseable {
   private void checkAdmissible(JobRequest request) {
     List<ClusterJob> runningJobs = table.listJobs().stream().filter(JobService::isRunning).toList();
     boolean isExclusive =
-        request instanceof JobRequest.Archive || request instanceof JobRequest.Restore || request instanceof JobRequest.Load;
+        request instanceof JobRequest.Archive
+            || request instanceof JobRequest.Restore
+            || request instanceof JobRequest.Load;
     for (ClusterJob job : runningJobs) {
       JobRequest other = JobState.decodeState(job).request();
       if (other.getKind().equals(request.getKind())

@@ -1,7 +1,5 @@
 package org.nunatak.admin.job;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
@@ -20,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -74,7 +73,7 @@ public final class TaskDispatcher implements AutoCloseable {
   private final long taskBytes;
   private final ExecutorService executor;
   private final ExecutorService urgentExecutor;
-private final List<LongUnaryOperator> workCounters = new CopyOnWriteArrayList<>();
+  private final List<LongUnaryOperator> workCounters = new CopyOnWriteArrayList<>();
 
   /** Each running task counts as {@code taskBytes} of its node's memory. */
   public TaskDispatcher(Gateway gateway, long taskBytes) {
@@ -87,7 +86,14 @@ private final List<LongUnaryOperator> workCounters = new CopyOnWriteArrayList<>(
         ThreadPools.createElasticPool(
             Math.clamp(taskLimit, 1, Integer.MAX_VALUE), Duration.ofMinutes(1), threads);
     urgentExecutor = Executors.newCachedThreadPool(threads);
-gateway.getTransport().register(COUNT_WORK, urgentExecutor, jobId -> CompletableFuture.completedFuture(workCounters.stream().mapToLong(counter -> counter.applyAsLong(jobId)).sum()));
+    gateway
+        .getTransport()
+        .register(
+            COUNT_WORK,
+            urgentExecutor,
+            jobId ->
+                CompletableFuture.completedFuture(
+                    workCounters.stream().mapToLong(counter -> counter.applyAsLong(jobId)).sum()));
   }
 
   /** Registers a kind of task; every node must do so at startup. */
@@ -95,17 +101,23 @@ gateway.getTransport().register(COUNT_WORK, urgentExecutor, jobId -> Completable
     registerHandler(method, handler, executor);
   }
 
-  /** Like {@link #registerTask}, for tasks that are never queued. Only one job of each kind may run them. */
+  /**
+   * Like {@link #registerTask}, for tasks that are never queued. Only one job of each kind may run
+   * them.
+   */
   public <Q, R> void registerUrgentTask(RpcMethod<Q, R> method, Function<Q, R> handler) {
     registerHandler(method, handler, urgentExecutor);
   }
 
-  /** Registers a function that maps a job's ID to a number that grows while its stateful tasks work on this node. */
+  /**
+   * Registers a function that maps a job's ID to a number that grows while its stateful tasks work
+   * on this node.
+   */
   public void registerWorkCounter(LongUnaryOperator counter) {
     workCounters.add(counter);
   }
 
-private <Q, R> void registerHandler(
+  private <Q, R> void registerHandler(
       RpcMethod<Q, R> method, Function<Q, R> handler, Executor taskExecutor) {
     gateway
         .getTransport()

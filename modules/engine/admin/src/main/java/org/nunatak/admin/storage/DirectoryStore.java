@@ -1,30 +1,29 @@
 package org.nunatak.admin.storage;
 
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.LinkOption;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-
 import com.google.common.collect.Streams;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.DurableFiles;
 import org.nunatak.runtime.StoreException;
@@ -137,17 +136,23 @@ public final class DirectoryStore implements SharedStore {
   @Override
   public List<ObjectInfo> listObjects(String path) {
     List<ObjectInfo> objects = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(directory.toRealPath().resolve(ObjectStore.checkName(path)))) {
+    try (Stream<Path> files =
+        Files.walk(directory.toRealPath().resolve(ObjectStore.checkName(path)))) {
       for (Path file : files.sorted().toList()) {
         String name = directory.toRealPath().relativize(file).toString();
         if (SharedStore.isHidden(name)) {
           continue;
         }
-        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        BasicFileAttributes attributes =
+            Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
         if (attributes.isRegularFile()) {
-          objects.add(new ObjectInfo(name, attributes.size(), attributes.lastModifiedTime().toString()));
+          objects.add(
+              new ObjectInfo(name, attributes.size(), attributes.lastModifiedTime().toString()));
         } else if (!attributes.isDirectory()) {
-          throw new StoreException(StoreException.Code.INVALID_INPUT, "%s is a symbolic link or a special file, expected a regular file or a directory".formatted(file));
+          throw new StoreException(
+              StoreException.Code.INVALID_INPUT,
+              "%s is a symbolic link or a special file, expected a regular file or a directory"
+                  .formatted(file));
         }
       }
     } catch (NoSuchFileException failure) {
@@ -160,7 +165,7 @@ public final class DirectoryStore implements SharedStore {
     return objects;
   }
 
-@Override
+  @Override
   public String toString() {
     return directory.toString();
   }

@@ -2,7 +2,6 @@ package org.nunatak.admin.storage;
 
 import com.google.common.primitives.Longs;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -183,12 +182,16 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   @Override
   public List<String> listNames(String directory) {
     String keyPrefix = toKey(directory);
-    List<String> names = sendRequest(() -> listPages(keyPrefix, "/")).stream()
-        .flatMap(page -> Stream.concat(page.contents().stream().map(S3Object::key), page.commonPrefixes().stream().map(CommonPrefix::prefix)))
-        .map(key -> key.substring(keyPrefix.length()).replaceFirst("(?<=.)/$", ""))
-        // A console represents an empty directory by a key that equals the prefix.
-        .filter(name -> !name.isEmpty())
-        .toList();
+    List<String> names =
+        sendRequest(() -> listPages(keyPrefix, "/")).stream()
+            .flatMap(page ->
+                Stream.concat(
+                    page.contents().stream().map(S3Object::key),
+                    page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+            .map(key -> key.substring(keyPrefix.length()).replaceFirst("(?<=.)/$", ""))
+            // A console represents an empty directory by a key that equals the prefix.
+            .filter(name -> !name.isEmpty())
+            .toList();
     checkMarker();
     return names;
   }
@@ -197,14 +200,22 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   public List<ObjectInfo> listObjects(String path) {
     return sendRequest(() -> listPages(toKey(path), null)).stream()
         .flatMap(page -> page.contents().stream())
-        .map(object -> new ObjectInfo(object.key().substring(prefix.length()), object.size(), object.eTag() + " " + object.lastModified()))
-        .filter(object -> path.isEmpty() || object.name().equals(path) || object.name().startsWith(path + "/"))
+        .map(object ->
+            new ObjectInfo(
+                object.key().substring(prefix.length()),
+                object.size(),
+                object.eTag() + " " + object.lastModified()))
+        .filter(object ->
+            path.isEmpty() || object.name().equals(path) || object.name().startsWith(path + "/"))
         // A console represents an empty directory by a key that ends in a slash.
-        .filter(object -> !object.name().isEmpty() && !object.name().endsWith("/") && !SharedStore.isHidden(object.name()))
+        .filter(object ->
+            !object.name().isEmpty()
+                && !object.name().endsWith("/")
+                && !SharedStore.isHidden(object.name()))
         .toList();
   }
 
-@Override
+  @Override
   public String toString() {
     return "s3://" + bucket + "/" + prefix;
   }
@@ -303,8 +314,13 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
     }
   }
 
-private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter) {
-    List<ListObjectsV2Response> pages = client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix).delimiter(delimiter)).stream().toList();
+  private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter) {
+    List<ListObjectsV2Response> pages =
+        client
+            .listObjectsV2Paginator(
+                request -> request.bucket(bucket).prefix(keyPrefix).delimiter(delimiter))
+            .stream()
+            .toList();
     if (pages.isEmpty() || !Boolean.FALSE.equals(pages.getLast().isTruncated())) {
       throw createFailure("the listing of '%s' ended before its last page".formatted(keyPrefix));
     }

@@ -8,7 +8,8 @@ public interface SharedStore extends ObjectStore {
   record ObjectInfo(String name, long byteCount, String version) {}
 
   /**
-   * Lists the object {@code path}, or else all objects below it, in the order of their names. An empty {@code path} is the whole store. Omits those with a component that starts with a dot.
+   * Lists the object {@code path}, or else all objects below it, in the order of their names. An
+   * empty {@code path} is the whole store. Omits those with a component that starts with a dot.
    */
   List<ObjectInfo> listObjects(String path);
 

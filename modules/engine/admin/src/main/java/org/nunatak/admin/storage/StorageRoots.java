@@ -41,7 +41,7 @@ public final class StorageRoots implements AutoCloseable {
     return roots.stream().anyMatch(appendSlash(location)::startsWith);
   }
 
-/** Opens whatever storage is at {@code location} during each operation. */
+  /** Opens whatever storage is at {@code location} during each operation. */
   public SharedStore openStore(String location) {
     return openStore(location, null);
   }

@@ -1,7 +1,5 @@
 package org.nunatak.admin.storage;
 
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -61,14 +60,22 @@ class S3StoreTest {
 
   @Test
   void listsTheObjectsAtOrBelowAPathWithTheirVersions() throws IOException {
-    String contents = Stream.of("a", "a.nt", "a/", "a/.hidden/b.nt", "a/b/c.nt")
-        .map("<Contents><Key>main/%s</Key><Size>7</Size><ETag>tag</ETag></Contents>"::formatted).collect(Collectors.joining());
-    SharedStore store = (SharedStore) startServer(_ -> formatListing(contents + "<IsTruncated>false</IsTruncated>"));
-    assertThat(store.listObjects("a")).extracting(SharedStore.ObjectInfo::name).containsExactly("a", "a/b/c.nt");
-    assertThat(store.listObjects("")).hasSize(3).allMatch(object -> object.byteCount() == 7 && object.version().contains("tag"));
+    String contents =
+        Stream.of("a", "a.nt", "a/", "a/.hidden/b.nt", "a/b/c.nt")
+            .map("<Contents><Key>main/%s</Key><Size>7</Size><ETag>tag</ETag></Contents>"::formatted)
+            .collect(Collectors.joining());
+    SharedStore store =
+        (SharedStore)
+            startServer(_ -> formatListing(contents + "<IsTruncated>false</IsTruncated>"));
+    assertThat(store.listObjects("a"))
+        .extracting(SharedStore.ObjectInfo::name)
+        .containsExactly("a", "a/b/c.nt");
+    assertThat(store.listObjects(""))
+        .hasSize(3)
+        .allMatch(object -> object.byteCount() == 7 && object.version().contains("tag"));
   }
 
-@Test
+  @Test
   void repeatsAPageThatEndsWithinItsHeaders() throws IOException {
     AtomicBoolean isCut = new AtomicBoolean();
     ObjectStore store =

@@ -97,7 +97,7 @@ public final class BlankQuadBuffer implements AutoCloseable {
     }
   }
 
-private static boolean hasBlankNode(long[] quads, int quad) {
+  private static boolean hasBlankNode(long[] quads, int quad) {
     for (int cell = quad * WIDTH; cell < (quad + 1) * WIDTH; cell++) {
       if (TermIds.isBlank(quads[cell])) {
         return true;

@@ -1,16 +1,15 @@
 package org.nunatak.load.client;
 
-import org.nunatak.gateway.Gateway;
-import java.util.function.LongConsumer;
-import org.nunatak.runtime.memory.NodeMemory;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
+import org.nunatak.gateway.Gateway;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.memory.NodeMemory;
 
 /** One loader: sends files to the nodes of a cluster and commits them atomically. */
 public final class BulkLoad implements AutoCloseable {
@@ -35,8 +34,8 @@ public final class BulkLoad implements AutoCloseable {
   private final List<InputDocument> documents;
   private final LoadOptions options;
   private final Consumer<String> warningListener;
-private final long partMemoryBytes;
-private final LongConsumer publicationGuard;
+  private final long partMemoryBytes;
+  private final LongConsumer publicationGuard;
   private volatile LoadAttempt attempt;
   private boolean isAborted;
 
@@ -65,10 +64,22 @@ private final LongConsumer publicationGuard;
       LoadOptions options,
       Consumer<String> warningListener)
       throws IOException {
-    this(endpoint, InputFiles.listDocuments(arguments, standardInput, pipeWrapper, options, warningListener), options, NodeMemory.getProcessHeapBytes() / 6, _ -> {}, warningListener);
+    this(
+        endpoint,
+        InputFiles.listDocuments(arguments, standardInput, pipeWrapper, options, warningListener),
+        options,
+        NodeMemory.getProcessHeapBytes() / 6,
+        _ -> {},
+        warningListener);
   }
 
-  private BulkLoad(LoadConnection endpoint, List<InputDocument> documents, LoadOptions options, long partMemoryBytes, LongConsumer publicationGuard, Consumer<String> warningListener) {
+  private BulkLoad(
+      LoadConnection endpoint,
+      List<InputDocument> documents,
+      LoadOptions options,
+      long partMemoryBytes,
+      LongConsumer publicationGuard,
+      Consumer<String> warningListener) {
     this.endpoint = endpoint;
     this.documents = documents;
     this.options = options;
@@ -79,27 +90,53 @@ private final LongConsumer publicationGuard;
   }
 
   /**
-   * Creates a loader that runs in the node of {@code gateway}, with the rights of an administrator. Needs cluster version 6.
+   * Creates a loader that runs in the node of {@code gateway}, with the rights of an administrator.
+   * Needs cluster version 6.
    *
    * @param partMemoryBytes limits the parts in flight
-   * @param publicationGuard gets the ID of the load before it can commit. If it throws, nothing does
+   * @param publicationGuard gets the ID of the load before it can commit. If it throws, nothing
+   *     does
    */
-  public static BulkLoad createOnNode(Gateway gateway, String user, List<StoredInput> inputs, LoadOptions options, long partMemoryBytes, LongConsumer publicationGuard, Consumer<String> warningListener) {
-    return new BulkLoad(new InternalConnection(gateway, gateway.getNodeId(), user), inputs.stream().map(input -> InputDocument.ofStored(input, options)).toList(), options, partMemoryBytes, publicationGuard, warningListener);
+  public static BulkLoad createOnNode(
+      Gateway gateway,
+      String user,
+      List<StoredInput> inputs,
+      LoadOptions options,
+      long partMemoryBytes,
+      LongConsumer publicationGuard,
+      Consumer<String> warningListener) {
+    return new BulkLoad(
+        new InternalConnection(gateway, gateway.getNodeId(), user),
+        inputs.stream().map(input -> InputDocument.ofStored(input, options)).toList(),
+        options,
+        partMemoryBytes,
+        publicationGuard,
+        warningListener);
   }
 
   /** Throws unless {@code input}, which lacks the extension of an RDF format, has no statements. */
   public static void checkSkippable(StoredInput input) {
-    if (SkippedFiles.mayHoldStatements(input.getName().substring(input.getName().lastIndexOf('/') + 1), input::openStream)) {
-      throw new StoreException(StoreException.Code.INVALID_INPUT, "%s may hold statements, but lacks the extension of an RDF format; rename or remove it".formatted(input.getName()));
+    if (SkippedFiles.mayHoldStatements(
+        input.getName().substring(input.getName().lastIndexOf('/') + 1), input::openStream)) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "%s may hold statements, but lacks the extension of an RDF format; rename or remove it"
+              .formatted(input.getName()));
     }
   }
 
   private LoadAttempt startAttempt(boolean reservesGraphs) {
-    return new LoadAttempt(endpoint, documents, options, reservesGraphs, partMemoryBytes, publicationGuard, warningListener);
+    return new LoadAttempt(
+        endpoint,
+        documents,
+        options,
+        reservesGraphs,
+        partMemoryBytes,
+        publicationGuard,
+        warningListener);
   }
 
-/**
+  /**
    * Returns once the load is durable and visible. After a failure other than {@code TIMEOUT},
    * nothing is.
    */

@@ -101,7 +101,7 @@ final class GroupMember implements AutoCloseable {
     return chosenLoad.resultNow().loadId();
   }
 
-/**
+  /**
    * Offers the whole input to the group's shuffle until the group has decided or {@code
    * sessionLoss} completes. Returns the decision, or null after such a loss.
    */

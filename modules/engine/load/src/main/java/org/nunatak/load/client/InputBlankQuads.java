@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nunatak.load.protocol.LoadMethods.BlankQuads;
 import org.nunatak.load.protocol.LoadMethods.SealedQuads;
-import org.nunatak.runtime.memory.NodeMemory;
 
 /**
  * The quads of a replacement's input that have blank nodes. The sessions return them to the loader,
@@ -13,12 +12,12 @@ import org.nunatak.runtime.memory.NodeMemory;
 final class InputBlankQuads {
   private final List<SealedQuads> batches = new ArrayList<>();
   private final boolean isReplacement;
-private final long byteLimit;
+  private final long byteLimit;
   private long remainingBytes;
   private boolean isComplete;
 
   InputBlankQuads(boolean isReplacement, long byteLimit) {
-this.byteLimit = byteLimit;
+    this.byteLimit = byteLimit;
     this.isReplacement = isReplacement;
     resetQuads();
   }

@@ -33,7 +33,7 @@ final class InputDocument implements AutoCloseable {
   private final @Nullable Path path;
   private final @Nullable BasicFileAttributes attributes;
   private final @Nullable InputSpool spool;
-private final @Nullable StoredInput stored;
+  private final @Nullable StoredInput stored;
   private final AtomicLong readByteCount = new AtomicLong();
   private @Nullable RdfSource source;
 
@@ -42,8 +42,9 @@ private final @Nullable StoredInput stored;
       LoadOptions options,
       @Nullable Path path,
       @Nullable BasicFileAttributes attributes,
-      @Nullable InputSpool spool, @Nullable StoredInput stored) {
-this.stored = stored;
+      @Nullable InputSpool spool,
+      @Nullable StoredInput stored) {
+    this.stored = stored;
     this.name = name;
     this.options = options;
     this.path = path;
@@ -96,10 +97,13 @@ this.stored = stored;
     readByteCount.set(0);
     InputStream rawInput = new CountingStream(openRawStream());
     try {
-      BufferedInputStream input = stored == null ? Decompression.decompress(rawInput, name) : Decompression.decompressOnNode(rawInput, name);
+      BufferedInputStream input =
+          stored == null
+              ? Decompression.decompress(rawInput, name)
+              : Decompression.decompressOnNode(rawInput, name);
       if (source == null) {
         String baseIri = options.baseIri() != null ? options.baseIri() : findUrl();
-source =
+        source =
             RdfSource.of(
                     name,
                     options.format() != null ? options.format() : detectFormat(input),
@@ -115,10 +119,12 @@ source =
   }
 
   private @Nullable String findUrl() throws IOException {
-    return stored != null ? stored.getUrl() : path == null ? null : FilePaths.normalizePath(path).toUri().toString();
+    return stored != null
+        ? stored.getUrl()
+        : path == null ? null : FilePaths.normalizePath(path).toUri().toString();
   }
 
-/** Throws unless the stream, which has ended, was the file as it was at the start of the load. */
+  /** Throws unless the stream, which has ended, was the file as it was at the start of the load. */
   void checkFullyRead() throws IOException {
     // Some file systems give the size 0 to files whose contents they generate.
     if (getByteCount() > 0 && readByteCount.get() != getByteCount()) {
@@ -131,9 +137,9 @@ source =
 
   /** Throws if the file that was read has changed since the start of the load. */
   void checkFileUnchanged() throws IOException {
-if (stored != null) {
-stored.checkUnchanged();
-}
+    if (stored != null) {
+      stored.checkUnchanged();
+    }
     if (path == null || attributes == null) {
       return;
     }
@@ -168,10 +174,10 @@ stored.checkUnchanged();
   }
 
   private InputStream openRawStream() throws IOException {
-if (stored != null) {
-stored.checkUnchanged();
-return stored.openStream();
-}
+    if (stored != null) {
+      stored.checkUnchanged();
+      return stored.openStream();
+    }
     if (path == null || attributes == null) {
       return requireNonNull(spool).openStream();
     }

@@ -1,16 +1,18 @@
 package org.nunatak.load.client;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.nunatak.gateway.Gateway;
-import java.io.IOException;
 import org.nunatak.load.protocol.InternalLoadMethods;
 import org.nunatak.protocol.NodeInfo;
-import java.util.Objects;
 import org.nunatak.runtime.StoreException;
 
-/** The connection of a loader that runs in the node of {@code gateway} to the node {@code nodeId}. */
+/**
+ * The connection of a loader that runs in the node of {@code gateway} to the node {@code nodeId}.
+ */
 record InternalConnection(Gateway gateway, long nodeId, String user) implements LoadConnection {
   private static final int MIN_BULK_BYTES = 64 << 10;
 
@@ -26,8 +28,15 @@ record InternalConnection(Gateway gateway, long nodeId, String user) implements 
       }
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
       body.writeBody(bytes);
-      return gateway.getTransport()
-          .call(node.peer(), bytes.size() < MIN_BULK_BYTES ? InternalLoadMethods.CALL : InternalLoadMethods.BULK_CALL, new InternalLoadMethods.Call(methodName, user, bytes.toByteArray()), timeout.isZero() ? NO_TIMEOUT : timeout)
+      return gateway
+          .getTransport()
+          .call(
+              node.peer(),
+              bytes.size() < MIN_BULK_BYTES
+                  ? InternalLoadMethods.CALL
+                  : InternalLoadMethods.BULK_CALL,
+              new InternalLoadMethods.Call(methodName, user, bytes.toByteArray()),
+              timeout.isZero() ? NO_TIMEOUT : timeout)
           .get();
     } catch (ExecutionException error) {
       StoreException failure = StoreException.from(error);
@@ -41,7 +50,9 @@ record InternalConnection(Gateway gateway, long nodeId, String user) implements 
   }
 
   private static StoreException createOutage(Exception cause) {
-    return new StoreException(StoreException.Code.UNAVAILABLE, Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+    return new StoreException(
+        StoreException.Code.UNAVAILABLE,
+        Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
   }
 
   @Override

@@ -1,14 +1,11 @@
 package org.nunatak.load.client;
 
-import java.util.function.LongConsumer;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,13 +49,12 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.IndexOrder;
 
 /** One attempt of a {@link BulkLoad} to send its documents to the nodes and to commit them. */
 final class LoadAttempt implements AutoCloseable {
   private static final int MAX_READER_COUNT = 16;
-private static final int BYTES_PER_READER = 24 << 20;
+  private static final int BYTES_PER_READER = 24 << 20;
   private static final int MAX_PART_COUNT = 192;
 
   private static final int COUNT_ATTEMPT_LIMIT = 3;
@@ -68,8 +65,8 @@ private static final int BYTES_PER_READER = 24 << 20;
   private final List<InputDocument> documents;
   private final List<DocumentSender> senders;
   private final boolean reservesGraphs;
-private final long partMemoryBytes;
-private final LongConsumer publicationGuard;
+  private final long partMemoryBytes;
+  private final LongConsumer publicationGuard;
   private final Consumer<String> warningListener;
   private final InputBlankQuads blankQuads;
   private final SendTotals totals;
@@ -100,9 +97,12 @@ private final LongConsumer publicationGuard;
       LoadConnection endpoint,
       List<InputDocument> documents,
       LoadOptions options,
-      boolean reservesGraphs, long partMemoryBytes, LongConsumer publicationGuard, Consumer<String> warningListener) {
-this.partMemoryBytes = partMemoryBytes;
-this.publicationGuard = publicationGuard;
+      boolean reservesGraphs,
+      long partMemoryBytes,
+      LongConsumer publicationGuard,
+      Consumer<String> warningListener) {
+    this.partMemoryBytes = partMemoryBytes;
+    this.publicationGuard = publicationGuard;
     this.options = options;
     this.documents = documents;
     this.reservesGraphs = reservesGraphs;
@@ -121,7 +121,11 @@ this.publicationGuard = publicationGuard;
             .toList();
     // These nodes are slow, or every query and commit waits for them. They parse only if no other
     // node can, unless they are most nodes, as after the start of a cluster.
-    List<LoadConnection> avoidedNodes = nodes.size() > SessionPool.MAX_SESSION_COUNT && 2 * nodeList.logNodeIndexes().size() < nodes.size() ? nodeList.logNodeIndexes().stream().map(nodes::get).toList() : List.of();
+    List<LoadConnection> avoidedNodes =
+        nodes.size() > SessionPool.MAX_SESSION_COUNT
+                && 2 * nodeList.logNodeIndexes().size() < nodes.size()
+            ? nodeList.logNodeIndexes().stream().map(nodes::get).toList()
+            : List.of();
     preferredNodes = new ArrayList<>(nodes);
     preferredNodes.removeAll(avoidedNodes);
     int parsingNodeCount = preferredNodes.size();
@@ -129,19 +133,22 @@ this.publicationGuard = publicationGuard;
       Collections.shuffle(preferredNodes);
     } else {
       // Joined loaders begin at evenly spaced nodes, so that together they use all.
-      Collections.rotate(preferredNodes, -(options.membership().index() * parsingNodeCount / options.getLoaderCount()));
+      Collections.rotate(
+          preferredNodes,
+          -(options.membership().index() * parsingNodeCount / options.getLoaderCount()));
     }
     if (preferredNodes.remove(endpoint)) {
       preferredNodes.addFirst(endpoint);
     }
     preferredNodes.addAll(avoidedNodes);
-int partLimit =
-        Math.clamp(
-            partMemoryBytes / options.partByteCount(), 2, MAX_PART_COUNT);
+    int partLimit = Math.clamp(partMemoryBytes / options.partByteCount(), 2, MAX_PART_COUNT);
     sessions =
         new SessionPool(
             preferredNodes,
-            SessionPool.computeNodeShare(parsingNodeCount, options.getLoaderCount()), Math.max(1, parsingNodeCount), partLimit, this::countBusyLoaders,
+            SessionPool.computeNodeShare(parsingNodeCount, options.getLoaderCount()),
+            Math.max(1, parsingNodeCount),
+            partLimit,
+            this::countBusyLoaders,
             this::stageEarly,
             warningListener);
     totals = new SendTotals(options.invalidLineOutput(), warningListener);
@@ -159,14 +166,16 @@ int partLimit =
 
   /** Loaders that have parsed their input leave the guaranteed rate to the others. */
   private int countBusyLoaders() {
-    return phase == Phase.PARSING ? Math.max(1, options.getLoaderCount() - group.getGroupState().parsedCount()) : options.getLoaderCount();
+    return phase == Phase.PARSING
+        ? Math.max(1, options.getLoaderCount() - group.getGroupState().parsedCount())
+        : options.getLoaderCount();
   }
 
-Result run() throws InterruptedException {
+  Result run() throws InterruptedException {
     List<StagedData> stagedData;
     try {
       stagedData = stageInput();
-publicationGuard.accept(group.getLoadId());
+      publicationGuard.accept(group.getLoadId());
     } catch (RuntimeException | InterruptedException failure) {
       group.abort(String.valueOf(failure.getMessage()));
       throw failure;
@@ -265,7 +274,9 @@ publicationGuard.accept(group.getLoadId());
   private @Nullable List<StagedData> stageLoad(GroupLoad load) {
     phase = Phase.STAGING;
     // The rows of a single session need no shuffle with others.
-    stagesSeparately |= sessions.stagesEarly() || (options.getLoaderCount() == 1 && sessions.listSessions().size() <= 1);
+    stagesSeparately |=
+        sessions.stagesEarly()
+            || (options.getLoaderCount() == 1 && sessions.listSessions().size() <= 1);
     if (!stagesSeparately) {
       switch (shareSessions(load)) {
         case null -> {
@@ -301,7 +312,9 @@ publicationGuard.accept(group.getLoadId());
     CompletableFuture<?> sessionLoss = sessions.watchForLoss();
     Map<RemoteSession, List<RunSetAddress>> runSetsBySession = new ConcurrentHashMap<>();
     runOnSessions(session -> {
-      LoadMethods.SharedSession shared = session.shareRuns(load); if (shared != null) { runSetsBySession.put(session, shared.runSets());
+      LoadMethods.SharedSession shared = session.shareRuns(load);
+      if (shared != null) {
+        runSetsBySession.put(session, shared.runSets());
       }
     });
     List<RemoteSession> currentSessions = sessions.listSessions();
@@ -313,7 +326,8 @@ publicationGuard.accept(group.getLoadId());
     }
     senders.forEach(DocumentSender::checkCoverage);
     senders.forEach(sender -> sender.checkPartSessions(runSetsBySession::containsKey));
-    return group.awaitDecision(runSetsBySession.values().stream().flatMap(List::stream).toList(), sessionLoss);
+    return group.awaitDecision(
+        runSetsBySession.values().stream().flatMap(List::stream).toList(), sessionLoss);
   }
 
   /** The offset is 0 for a single loader that only adds, since no node uses its term IDs. */
@@ -455,7 +469,7 @@ publicationGuard.accept(group.getLoadId());
       return;
     }
     retractingSession = session;
-sessions.setSoleBusySession(session);
+    sessions.setSoleBusySession(session);
     historySources.add(session);
     replacedGraphCount = graphIds.length;
     earlierStatementCount = 0;
@@ -472,7 +486,7 @@ sessions.setSoleBusySession(session);
               0L);
     }
     sendBlankQuads(session, matchesBlankNodes);
-sessions.setSoleBusySession(null);
+    sessions.setSoleBusySession(null);
   }
 
   private void sendBlankQuads(RemoteSession session, boolean matchesBlankNodes) {
@@ -530,7 +544,10 @@ sessions.setSoleBusySession(null);
     int readerCount =
         Math.min(
             incompleteSenders.size(),
-            Math.clamp(partMemoryBytes / BYTES_PER_READER, 1, Math.clamp(Runtime.getRuntime().availableProcessors(), 4, MAX_READER_COUNT)));
+            Math.clamp(
+                partMemoryBytes / BYTES_PER_READER,
+                1,
+                Math.clamp(Runtime.getRuntime().availableProcessors(), 4, MAX_READER_COUNT)));
     List<CompletableFuture<Void>> readers = new ArrayList<>();
     for (int index = 0; index < readerCount; index++) {
       // Decompression keeps a thread busy, so readers are platform threads.

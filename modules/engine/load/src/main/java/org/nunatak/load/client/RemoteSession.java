@@ -1,20 +1,17 @@
 package org.nunatak.load.client;
 
-import java.util.function.ToIntFunction;
-
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.protocol.DiskSpaceFailures;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
-import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.LoadMethods.Staging;
@@ -81,9 +78,11 @@ final class RemoteSession {
     return session.sessionId();
   }
 
-/** Returns how many parts keep this session's share of its node's workers busy. */
+  /** Returns how many parts keep this session's share of its node's workers busy. */
   int getPartLimit() {
-    return Math.min(session.workerCount(), Math.ceilDiv(session.workerCount() * 3 / 2, progress.nodeSessionCount()));
+    return Math.min(
+        session.workerCount(),
+        Math.ceilDiv(session.workerCount() * 3 / 2, progress.nodeSessionCount()));
   }
 
   LoadConnection getConnection() {

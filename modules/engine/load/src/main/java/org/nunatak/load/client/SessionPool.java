@@ -1,7 +1,5 @@
 package org.nunatak.load.client;
 
-import java.util.function.IntSupplier;
-
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +34,12 @@ final class SessionPool implements AutoCloseable {
   /** This many nodes parse faster than one loader can read. */
   static final int MAX_SESSION_COUNT = 16;
 
-  /** Joined loaders share each node among this many, so that a slow node delays none of them much. */
+  /**
+   * Joined loaders share each node among this many, so that a slow node delays none of them much.
+   */
   private static final int LOADERS_PER_NODE = 3;
 
-private static final int BUSY_PART_COUNT = 2;
+  private static final int BUSY_PART_COUNT = 2;
 
   private static final Duration NODE_RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -52,7 +53,7 @@ private static final int BUSY_PART_COUNT = 2;
   private final List<LoadConnection> nodes;
   private final long loaderId = ThreadLocalRandom.current().nextLong(1L << 40);
   private final double nodeShare;
-private final int sessionLimit;
+  private final int sessionLimit;
   private final int partLimit;
   private final IntSupplier busyLoaderCount;
   private final Consumer<String> warningListener;
@@ -63,25 +64,29 @@ private final int sessionLimit;
   private final SessionLosses<RemoteSession> losses = new SessionLosses<>();
   private final Consumer<RemoteSession> sessionStager;
   private int stagingSessionCount;
-private volatile @Nullable RemoteSession soleBusySession;
+  private volatile @Nullable RemoteSession soleBusySession;
   private String lastFailure = "";
   private @Nullable StoreException diskSpaceFailure;
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
   private CompletableFuture<Void> nextLoss = new CompletableFuture<>();
 
   /**
-   * Prefers earlier {@code nodes}, and has at most {@code sessionLimit} open sessions and {@code partLimit} parts in flight. {@code
-   * sessionStager} stages a full session, on a thread of its own. {@code busyLoaderCount} estimates the loaders that share the guaranteed rate now.
- */
+   * Prefers earlier {@code nodes}, and has at most {@code sessionLimit} open sessions and {@code
+   * partLimit} parts in flight. {@code sessionStager} stages a full session, on a thread of its
+   * own. {@code busyLoaderCount} estimates the loaders that share the guaranteed rate now.
+   */
   SessionPool(
       List<LoadConnection> nodes,
       double nodeShare,
-      int sessionLimit, int partLimit, IntSupplier busyLoaderCount, Consumer<RemoteSession> sessionStager,
+      int sessionLimit,
+      int partLimit,
+      IntSupplier busyLoaderCount,
+      Consumer<RemoteSession> sessionStager,
       Consumer<String> warningListener) {
     this.sessionStager = sessionStager;
     this.nodes = nodes;
     this.nodeShare = nodeShare;
-this.sessionLimit = sessionLimit;
+    this.sessionLimit = sessionLimit;
     this.partLimit = partLimit;
     this.busyLoaderCount = busyLoaderCount;
     this.warningListener = warningListener;
@@ -98,8 +103,13 @@ this.sessionLimit = sessionLimit;
       List<RemoteSession> sessions =
           partCounts.keySet().stream().filter(RemoteSession::acceptsParts).toList();
       RemoteSession leastLoaded =
-          sessions.stream().min(Comparator.comparingDouble(session -> (double) getPartCount(session) / session.getPartLimit())).orElse(null);
-      if (leastLoaded == null || getPartCount(leastLoaded) >= Math.min(BUSY_PART_COUNT, leastLoaded.getPartLimit())) {
+          sessions.stream()
+              .min(
+                  Comparator.comparingDouble(
+                      session -> (double) getPartCount(session) / session.getPartLimit()))
+              .orElse(null);
+      if (leastLoaded == null
+          || getPartCount(leastLoaded) >= Math.min(BUSY_PART_COUNT, leastLoaded.getPartLimit())) {
         startOpening(sessions);
       }
       if (leastLoaded != null) {
@@ -205,7 +215,8 @@ this.sessionLimit = sessionLimit;
   private void startOpening(List<RemoteSession> sessions) {
     long now = System.nanoTime();
     if (openingNanos.values().stream().anyMatch(start -> now - start < OPENING_DELAY.toNanos())
-        || sessions.size() >= sessionLimit || !needsSession(sessions.stream().map(RemoteSession::getProgress).toList(), nodeShare)) {
+        || sessions.size() >= sessionLimit
+        || !needsSession(sessions.stream().map(RemoteSession::getProgress).toList(), nodeShare)) {
       return;
     }
     Set<LoadConnection> usedNodes =
@@ -226,17 +237,19 @@ this.sessionLimit = sessionLimit;
         });
   }
 
-/** Returns the number of nodes whose whole capacity one loader would get in an even division. */
+  /** Returns the number of nodes whose whole capacity one loader would get in an even division. */
   static double computeNodeShare(int parsingNodeCount, int loaderCount) {
     return (double) parsingNodeCount / loaderCount;
   }
 
   /**
-   * Returns whether a loader has too few sessions to share its nodes with others, or gets under half of its share because they serve more sessions than that.
+   * Returns whether a loader has too few sessions to share its nodes with others, or gets under
+   * half of its share because they serve more sessions than that.
    */
   static boolean needsSession(List<SessionProgress> sessions, double nodeShare) {
     return sessions.size() < MAX_SESSION_COUNT
-        && (sessions.size() < LOADERS_PER_NODE * nodeShare || sessions.stream().mapToDouble(session -> 1.0 / session.nodeSessionCount()).sum()
+        && (sessions.size() < LOADERS_PER_NODE * nodeShare
+            || sessions.stream().mapToDouble(session -> 1.0 / session.nodeSessionCount()).sum()
                 < nodeShare / 2);
   }
 
@@ -244,11 +257,7 @@ this.sessionLimit = sessionLimit;
     try {
       RemoteSession session =
           new RemoteSession(
-              node,
-              loaderId,
-              this::estimateRateSharers,
-              this::hasConnectedNode,
-              this::recordLoss);
+              node, loaderId, this::estimateRateSharers, this::hasConnectedNode, this::recordLoss);
       if (!addSession(session)) {
         session.close();
       }
@@ -262,11 +271,17 @@ this.sessionLimit = sessionLimit;
     }
   }
 
-private int estimateRateSharers(RemoteSession session) {
-    return busyLoaderCount.getAsInt() * (session.equals(soleBusySession) ? 1 : (int) listSessions().stream().filter(other -> other.getStagedData() == null).count());
+  private int estimateRateSharers(RemoteSession session) {
+    return busyLoaderCount.getAsInt()
+        * (session.equals(soleBusySession)
+            ? 1
+            : (int) listSessions().stream().filter(other -> other.getStagedData() == null).count());
   }
 
-  /** Gives this loader's whole share of the guaranteed rate to {@code session}, or with null divides it again. */
+  /**
+   * Gives this loader's whole share of the guaranteed rate to {@code session}, or with null divides
+   * it again.
+   */
   void setSoleBusySession(@Nullable RemoteSession session) {
     soleBusySession = session;
   }

@@ -39,7 +39,8 @@ final class SkippedFiles {
   private SkippedFiles() {}
 
   static boolean mayHoldStatements(Path file) {
-    return !Files.isRegularFile(file) || mayHoldStatements(String.valueOf(file.getFileName()), () -> Files.newInputStream(file));
+    return !Files.isRegularFile(file)
+        || mayHoldStatements(String.valueOf(file.getFileName()), () -> Files.newInputStream(file));
   }
 
   /** {@code name} is the last component of the file's path. */
@@ -48,7 +49,7 @@ final class SkippedFiles {
       return true;
     }
     try (InputStream input = opener.get()) {
-byte[] content = Decompression.decompressOnNode(input, name).readNBytes(MAX_FILE_BYTES + 1);
+      byte[] content = Decompression.decompressOnNode(input, name).readNBytes(MAX_FILE_BYTES + 1);
       String text = new String(content, StandardCharsets.UTF_8);
       // NUL shows an archive, a binary format of RDF, UTF-16 or UTF-32.
       return content.length > MAX_FILE_BYTES

@@ -29,8 +29,8 @@ public final class Decompression {
   private static final int SIGNATURE_BYTES = 6;
 
   private static final int NO_MEMORY_LIMIT = -1;
-private static final int NODE_MEMORY_LIMIT_KIBIBYTES = 66 << 10;
-private static final int BUFFER_BYTES = 64 << 10;
+  private static final int NODE_MEMORY_LIMIT_KIBIBYTES = 66 << 10;
+  private static final int BUFFER_BYTES = 64 << 10;
   private static final int PEEK_BYTES = 8 << 10;
   private static final Set<String> COMPRESSIONS =
       Set.of(
@@ -48,7 +48,8 @@ private static final int BUFFER_BYTES = 64 << 10;
   }
 
   /** Like {@link #decompress}, but refuses xz data that needs more heap than the highest preset. */
-  public static BufferedInputStream decompressOnNode(InputStream rawInput, String name) throws IOException {
+  public static BufferedInputStream decompressOnNode(InputStream rawInput, String name)
+      throws IOException {
     return decompress(rawInput, name, COMPRESSIONS, NODE_MEMORY_LIMIT_KIBIBYTES);
   }
 
@@ -58,7 +59,8 @@ private static final int BUFFER_BYTES = 64 << 10;
   }
 
   private static BufferedInputStream decompress(
-      InputStream rawInput, String name, Set<String> allowedCompressions, int memoryLimitKibibytes) throws IOException {
+      InputStream rawInput, String name, Set<String> allowedCompressions, int memoryLimitKibibytes)
+      throws IOException {
     BufferedInputStream input = new BufferedInputStream(rawInput, BUFFER_BYTES);
     byte[] start = peekBytes(input);
     if (start.length < SIGNATURE_BYTES && EXTENSION.matcher(name).find()) {
@@ -75,7 +77,8 @@ private static final int BUFFER_BYTES = 64 << 10;
     }
     return compression == null
         ? input
-        : new BufferedInputStream(new DecodedStream(input, compression, name, memoryLimitKibibytes), BUFFER_BYTES);
+        : new BufferedInputStream(
+            new DecodedStream(input, compression, name, memoryLimitKibibytes), BUFFER_BYTES);
   }
 
   /** Like {@link #decompress}, for input that must be gzip. */
@@ -105,7 +108,8 @@ private static final int BUFFER_BYTES = 64 << 10;
     private final TaggedInputStream compressed;
     private final String description;
 
-    DecodedStream(InputStream input, String compression, String name, int memoryLimitKibibytes) throws IOException {
+    DecodedStream(InputStream input, String compression, String name, int memoryLimitKibibytes)
+        throws IOException {
       super(InputStream.nullInputStream());
       compressed = new TaggedInputStream(input);
       description =

@@ -84,7 +84,8 @@ public final class LoadMethods {
    * Offers the current contents of a session to the load's shuffle. Refused before cluster version
    * 6.
    */
-  public static final RpcMethod<Staging, SharedSession> SHARE_SESSION = RpcMethod.of("share", Staging.class, SharedSession.class);
+  public static final RpcMethod<Staging, SharedSession> SHARE_SESSION =
+      RpcMethod.of("share", Staging.class, SharedSession.class);
 
   public static final RpcMethod<Staging, StagedData> STAGE_SESSION =
       RpcMethod.of("stage", Staging.class, StagedData.class);
@@ -109,7 +110,8 @@ public final class LoadMethods {
   public record OpenedSession(long sessionId, int workerCount) {}
 
   /**
-   * {@code loadSessionCount} estimates the busy sessions of all loaders, which share the guaranteed rate.
+   * {@code loadSessionCount} estimates the busy sessions of all loaders, which share the guaranteed
+   * rate.
    */
   public record Poll(long sessionId, int loadSessionCount) {}
 
@@ -189,7 +191,9 @@ public final class LoadMethods {
 
   public record Staging(long sessionId, GroupLoad load) {}
 
-  /** The contents that a session had when it was shared. A replacement's may be on several nodes. */
+  /**
+   * The contents that a session had when it was shared. A replacement's may be on several nodes.
+   */
   public record SharedSession(List<RunSetAddress> runSets) {}
 
   public record RunSetAddress(long nodeId, long runSetId) {}

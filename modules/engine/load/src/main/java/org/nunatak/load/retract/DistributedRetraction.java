@@ -1,40 +1,40 @@
 package org.nunatak.load.retract;
 
+import com.google.common.collect.Iterables;
+import java.time.Duration;
 import java.util.ArrayList;
-import org.nunatak.load.blank.BlankQuadBuffer;
-import org.nunatak.load.write.BulkWriter;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.nunatak.runtime.Deadline;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.function.Function;
-import org.nunatak.protocol.Futures;
-import org.nunatak.gateway.Gateway;
-import org.nunatak.load.write.GraphScanner;
-import org.nunatak.storage.key.IndexOrder;
-import com.google.common.collect.Iterables;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import org.nunatak.load.protocol.NodeCalls;
-import org.jspecify.annotations.Nullable;
-import org.nunatak.protocol.PeerMonitor;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.Gateway;
+import org.nunatak.load.blank.BlankQuadBuffer;
+import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
+import org.nunatak.load.protocol.NodeCalls;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.RetryPolicy;
-import org.nunatak.rpc.RpcMethod;
-import java.util.Set;
 import org.nunatak.protocol.Span;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
-import java.util.function.Supplier;
-
-import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
+import org.nunatak.storage.key.IndexOrder;
 
 /**
- * Retracts all statements of some graphs for one session. The session's own writer gets the first ones. Workers on the replicas of the others take spans as they become free, and keep
- * their rows until a shuffle reads them. The loss of any worker fails it as a whole. Thread-safe.
+ * Retracts all statements of some graphs for one session. The session's own writer gets the first
+ * ones. Workers on the replicas of the others take spans as they become free, and keep their rows
+ * until a shuffle reads them. The loss of any worker fails it as a whole. Thread-safe.
  */
 public final class DistributedRetraction implements AutoCloseable {
   private static final int REQUESTS_PER_WORKER = 3;
@@ -43,7 +43,8 @@ public final class DistributedRetraction implements AutoCloseable {
   /** A request may wait for the scheduler, or sort. Polls notice a failed node earlier. */
   private static final Duration WORK_TIMEOUT = Duration.ofMinutes(10);
 
-  private static final RetryPolicy RETRY_POLICY = RetryPolicy.BULK.withOutageTimeout(Duration.ofSeconds(5));
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.BULK.withOutageTimeout(Duration.ofSeconds(5));
 
   private final RetractionServer server;
   private final Gateway gateway;
@@ -57,23 +58,30 @@ public final class DistributedRetraction implements AutoCloseable {
   private volatile boolean isShared;
 
   /** {@code blankQuads} gets the retracted quads with blank nodes, under its own lock. */
-  public DistributedRetraction(RetractionServer server, BulkWriter writer, BlankQuadBuffer blankQuads) {
+  public DistributedRetraction(
+      RetractionServer server, BulkWriter writer, BlankQuadBuffer blankQuads) {
     this.server = server;
     this.writer = writer;
     this.blankQuads = blankQuads;
     gateway = server.writers.getGateway();
   }
 
-  /** Returns the number of statements. All calls must read the same pinned {@code snapshot}. Blocks. */
+  /**
+   * Returns the number of statements. All calls must read the same pinned {@code snapshot}. Blocks.
+   */
   public long retractGraphs(long[] graphIds, long snapshot) {
     if (isShared) {
-      throw new StoreException(StoreException.Code.INVALID_INPUT, "the session's retractions are already being staged");
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, "the session's retractions are already being staged");
     }
     Deque<List<Span>> requests = server.scanner.planRequests(graphIds);
     LongAdder quadCount = new LongAdder();
     boolean isSmall = true;
-    while (!requests.isEmpty() && (isSmall || gateway.getTransport().getClusterVersion().getActiveVersion() < 6)) {
-      isSmall = retractPage(requests, snapshot, quadCount) && quadCount.sum() < GraphScanner.PAGE_ROW_COUNT;
+    while (!requests.isEmpty()
+        && (isSmall || gateway.getTransport().getClusterVersion().getActiveVersion() < 6)) {
+      isSmall =
+          retractPage(requests, snapshot, quadCount)
+              && quadCount.sum() < GraphScanner.PAGE_ROW_COUNT;
     }
     retractOnReplicas(requests, snapshot, quadCount);
     while (!requests.isEmpty()) {
@@ -84,11 +92,16 @@ public final class DistributedRetraction implements AutoCloseable {
 
   /** Returns whether the page has finished its request. */
   private boolean retractPage(Deque<List<Span>> requests, long snapshot, LongAdder quadCount) {
-    return !requests.addAll(server.scanner.scanPage(requests.remove(), snapshot, deadline, quads -> {
-      writer.retractQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
-      addBlankQuads(quads);
-      quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
-    }));
+    return !requests.addAll(
+        server.scanner.scanPage(
+            requests.remove(),
+            snapshot,
+            deadline,
+            quads -> {
+              writer.retractQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
+              addBlankQuads(quads);
+              quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
+            }));
   }
 
   private void addBlankQuads(long[] quads) {
@@ -106,29 +119,46 @@ public final class DistributedRetraction implements AutoCloseable {
   /** Leaves the requests that no healthy replica can take. */
   private void retractOnReplicas(Deque<List<Span>> requests, long snapshot, LongAdder quadCount) {
     RangeMap rangeMap = gateway.getClusterState().getRangeMap();
-    Function<List<Span>, List<Long>> findVoters = request -> rangeMap.findRange(request.getFirst().keyspace(), request.getFirst().getStart()).voters();
+    Function<List<Span>, List<Long>> findVoters =
+        request ->
+            rangeMap
+                .findRange(request.getFirst().keyspace(), request.getFirst().getStart())
+                .voters();
     PeerMonitor peers = gateway.getPeerMonitor();
-    List<Long> nodeIds = requests.stream().flatMap(request -> findVoters.apply(request).stream()).distinct()
-        .filter(nodeId -> !peers.isSkippedInStaging(nodeId) && !peers.getLowDiskSpaceNodeIds().contains(nodeId)).toList();
+    List<Long> nodeIds =
+        requests.stream()
+            .flatMap(request -> findVoters.apply(request).stream())
+            .distinct()
+            .filter(nodeId ->
+                !peers.isSkippedInStaging(nodeId)
+                    && !peers.getLowDiskSpaceNodeIds().contains(nodeId))
+            .toList();
     List<CompletableFuture<Void>> dispatchers = new ArrayList<>();
     // Each node gets a first request before any gets a second.
     for (long nodeId : Iterables.concat(Collections.nCopies(REQUESTS_PER_WORKER, nodeIds))) {
-      Supplier<@Nullable List<Span>> requestSource = () -> pollRequest(requests, request -> findVoters.apply(request).contains(nodeId));
+      Supplier<@Nullable List<Span>> requestSource =
+          () -> pollRequest(requests, request -> findVoters.apply(request).contains(nodeId));
       List<Span> firstRequest = requestSource.get();
-      dispatchers.add(CompletableFuture.runAsync(() -> {
-        for (List<Span> request = firstRequest; request != null; request = requestSource.get()) {
-          RetractionServer.ScanResult result = retractOnNode(nodeId, request, snapshot);
-          quadCount.add(result.quadCount());
-          synchronized (requests) {
-            requests.addAll(result.remainingRequests());
-          }
-        }
-      }, Thread::startVirtualThread));
+      dispatchers.add(
+          CompletableFuture.runAsync(
+              () -> {
+                for (List<Span> request = firstRequest;
+                    request != null;
+                    request = requestSource.get()) {
+                  RetractionServer.ScanResult result = retractOnNode(nodeId, request, snapshot);
+                  quadCount.add(result.quadCount());
+                  synchronized (requests) {
+                    requests.addAll(result.remainingRequests());
+                  }
+                }
+              },
+              Thread::startVirtualThread));
     }
     awaitUnlessLost(Futures.collect(dispatchers));
   }
 
-  private static @Nullable List<Span> pollRequest(Deque<List<Span>> requests, Predicate<List<Span>> isEligible) {
+  private static @Nullable List<Span> pollRequest(
+      Deque<List<Span>> requests, Predicate<List<Span>> isEligible) {
     synchronized (requests) {
       List<Span> request = requests.stream().filter(isEligible).findFirst().orElse(null);
       requests.remove(request);
@@ -138,8 +168,21 @@ public final class DistributedRetraction implements AutoCloseable {
 
   private RetractionServer.ScanResult retractOnNode(long nodeId, List<Span> spans, long snapshot) {
     long sharerCount = countRateSharers();
-    long workerId = awaitUnlessLost(workerIdsByNode.computeIfAbsent(nodeId, _ -> callWorker(nodeId, RetractionServer.OPEN_WORKER, sharerCount, CONTROL_TIMEOUT)));
-    RetractionServer.ScanResult result = awaitUnlessLost(callWorker(nodeId, RetractionServer.RETRACT_SPANS, new RetractionServer.Scan(workerId, List.copyOf(spans), snapshot, needsBlankQuads()), WORK_TIMEOUT));
+    long workerId =
+        awaitUnlessLost(
+            workerIdsByNode.computeIfAbsent(
+                nodeId,
+                _ ->
+                    callWorker(
+                        nodeId, RetractionServer.OPEN_WORKER, sharerCount, CONTROL_TIMEOUT)));
+    RetractionServer.ScanResult result =
+        awaitUnlessLost(
+            callWorker(
+                nodeId,
+                RetractionServer.RETRACT_SPANS,
+                new RetractionServer.Scan(
+                    workerId, List.copyOf(spans), snapshot, needsBlankQuads()),
+                WORK_TIMEOUT));
     addBlankQuads(result.blankQuads());
     return result;
   }
@@ -148,9 +191,16 @@ public final class DistributedRetraction implements AutoCloseable {
   public List<RunSetAddress> shareRuns(long loadId, long snapshot) {
     isShared |= !workerIdsByNode.isEmpty();
     List<CompletableFuture<RunSetAddress>> addresses = new ArrayList<>();
-    workerIdsByNode.forEach((nodeId, workerId) -> addresses.add(workerId
-        .thenCompose(id -> callWorker(nodeId, RetractionServer.SHARE_WORKER, new RetractionServer.Sharing(id, loadId, snapshot), WORK_TIMEOUT))
-        .thenApply(runSetId -> new RunSetAddress(nodeId, runSetId))));
+    workerIdsByNode.forEach((nodeId, workerId) ->
+        addresses.add(
+            workerId
+                .thenCompose(id ->
+                    callWorker(
+                        nodeId,
+                        RetractionServer.SHARE_WORKER,
+                        new RetractionServer.Sharing(id, loadId, snapshot),
+                        WORK_TIMEOUT))
+                .thenApply(runSetId -> new RunSetAddress(nodeId, runSetId))));
     return awaitUnlessLost(Futures.collect(addresses));
   }
 
@@ -166,7 +216,14 @@ public final class DistributedRetraction implements AutoCloseable {
     }
     workerIdsByNode.forEach((nodeId, workerId) -> {
       if (polledNodeIds.add(nodeId)) {
-        workerId.thenCompose(id -> callWorker(nodeId, RetractionServer.POLL_WORKER, new RetractionServer.Poll(id, countRateSharers()), CONTROL_TIMEOUT)).thenRun(() -> polledNodeIds.remove(nodeId));
+        workerId
+            .thenCompose(id ->
+                callWorker(
+                    nodeId,
+                    RetractionServer.POLL_WORKER,
+                    new RetractionServer.Poll(id, countRateSharers()),
+                    CONTROL_TIMEOUT))
+            .thenRun(() -> polledNodeIds.remove(nodeId));
       }
     });
   }
@@ -175,15 +232,24 @@ public final class DistributedRetraction implements AutoCloseable {
     return (long) sessionCount * Math.max(1, workerIdsByNode.size());
   }
 
-  private <Q, R> CompletableFuture<R> callWorker(long nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return NodeCalls.callNode(gateway, nodeId, method, request, timeout, RETRY_POLICY, deadline).whenComplete((_, failure) -> {
-      if (failure != null && !deadline.isCancelled()) {
-        loss.completeExceptionally(new StoreException(StoreException.Code.UNAVAILABLE, "node %d failed while it retracted statements: %s".formatted(nodeId, StoreException.from(failure).getMessage())));
-      }
-    });
+  private <Q, R> CompletableFuture<R> callWorker(
+      long nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return NodeCalls.callNode(gateway, nodeId, method, request, timeout, RETRY_POLICY, deadline)
+        .whenComplete((_, failure) -> {
+          if (failure != null && !deadline.isCancelled()) {
+            loss.completeExceptionally(
+                new StoreException(
+                    StoreException.Code.UNAVAILABLE,
+                    "node %d failed while it retracted statements: %s"
+                        .formatted(nodeId, StoreException.from(failure).getMessage())));
+          }
+        });
   }
 
-  /** A worker's failure always completes {@link #loss} first, which makes the loader use another session. */
+  /**
+   * A worker's failure always completes {@link #loss} first, which makes the loader use another
+   * session.
+   */
   private <T> T awaitUnlessLost(CompletableFuture<T> future) {
     Futures.await(CompletableFuture.anyOf(loss, future), deadline);
     return Futures.await(future);
@@ -195,7 +261,8 @@ public final class DistributedRetraction implements AutoCloseable {
     for (long nodeId : List.copyOf(workerIdsByNode.keySet())) {
       CompletableFuture<Long> workerId = workerIdsByNode.remove(nodeId);
       if (workerId != null) {
-        workerId.thenCompose(id -> callWorker(nodeId, RetractionServer.CLOSE_WORKER, id, CONTROL_TIMEOUT));
+        workerId.thenCompose(
+            id -> callWorker(nodeId, RetractionServer.CLOSE_WORKER, id, CONTROL_TIMEOUT));
       }
     }
   }

@@ -1,33 +1,35 @@
 package org.nunatak.load.retract;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
 import java.util.ArrayDeque;
-import org.nunatak.load.blank.BlankQuadBuffer;
-import org.nunatak.load.write.BulkWriter;
-import org.nunatak.load.write.BulkWriters;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.nunatak.runtime.Deadline;
-import java.util.Deque;
-import java.time.Duration;
-import org.nunatak.runtime.Empty;
-import java.util.function.Function;
-import org.nunatak.load.write.GraphScanner;
-import org.nunatak.storage.key.IndexOrder;
-import java.util.List;
-import org.nunatak.load.protocol.LoadSummary;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.rpc.RpcMethod;
+import org.nunatak.load.blank.BlankQuadBuffer;
+import org.nunatak.load.protocol.LoadSummary;
 import org.nunatak.load.shuffle.SharedRuns;
 import org.nunatak.load.shuffle.ShuffleServer;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.Span;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
-import java.util.concurrent.ThreadLocalRandom;
+import org.nunatak.storage.key.IndexOrder;
 
 /**
- * Hosts the workers that retract this node's part of replaced graphs for a {@link DistributedRetraction}. Its methods need cluster version 6, and are harmless to repeat. Thread-safe.
+ * Hosts the workers that retract this node's part of replaced graphs for a {@link
+ * DistributedRetraction}. Its methods need cluster version 6, and are harmless to repeat.
+ * Thread-safe.
  */
 public final class RetractionServer implements AutoCloseable {
   private static final int MAX_WORKER_COUNT = 256;
@@ -47,18 +49,29 @@ public final class RetractionServer implements AutoCloseable {
 
   record Sharing(long workerId, long loadId, long snapshot) {}
 
-  /** Takes the {@code sharerCount} of a poll, and returns the ID of a new worker, which expires without polls. */
-  static final RpcMethod<Long, Long> OPEN_WORKER = RpcMethod.of("load.openRetraction", Long.class, Long.class);
+  /**
+   * Takes the {@code sharerCount} of a poll, and returns the ID of a new worker, which expires
+   * without polls.
+   */
+  static final RpcMethod<Long, Long> OPEN_WORKER =
+      RpcMethod.of("load.openRetraction", Long.class, Long.class);
 
-  static final RpcMethod<Poll, Empty> POLL_WORKER = RpcMethod.of("load.pollRetraction", Poll.class, Empty.class);
+  static final RpcMethod<Poll, Empty> POLL_WORKER =
+      RpcMethod.of("load.pollRetraction", Poll.class, Empty.class);
 
   /** Retracts the first statements of some spans. */
-  static final RpcMethod<Scan, ScanResult> RETRACT_SPANS = RpcMethod.ofBulk("load.retractSpans", Scan.class, ScanResult.class);
+  static final RpcMethod<Scan, ScanResult> RETRACT_SPANS =
+      RpcMethod.ofBulk("load.retractSpans", Scan.class, ScanResult.class);
 
-  /** Follows all retractions. Returns the ID of the worker's {@link SharedRuns}, which is the same for each call. */
-  static final RpcMethod<Sharing, Long> SHARE_WORKER = RpcMethod.of("load.shareRetraction", Sharing.class, Long.class);
+  /**
+   * Follows all retractions. Returns the ID of the worker's {@link SharedRuns}, which is the same
+   * for each call.
+   */
+  static final RpcMethod<Sharing, Long> SHARE_WORKER =
+      RpcMethod.of("load.shareRetraction", Sharing.class, Long.class);
 
-  static final RpcMethod<Long, Empty> CLOSE_WORKER = RpcMethod.of("load.closeRetraction", Long.class, Empty.class);
+  static final RpcMethod<Long, Empty> CLOSE_WORKER =
+      RpcMethod.of("load.closeRetraction", Long.class, Empty.class);
 
   final BulkWriters writers;
   final GraphScanner scanner;
@@ -71,22 +84,32 @@ public final class RetractionServer implements AutoCloseable {
     this.scanner = scanner;
     this.shuffleServer = shuffleServer;
     registerMethod(OPEN_WORKER, this::openWorker);
-    registerMethod(POLL_WORKER, poll -> {
-      getWorker(poll.workerId()).writer.setRateShare(1.0 / (double) poll.sharerCount());
-      return Empty.INSTANCE;
-    });
+    registerMethod(
+        POLL_WORKER,
+        poll -> {
+          getWorker(poll.workerId()).writer.setRateShare(1.0 / (double) poll.sharerCount());
+          return Empty.INSTANCE;
+        });
     registerMethod(RETRACT_SPANS, this::retractSpans);
     registerMethod(SHARE_WORKER, sharing -> getWorker(sharing.workerId()).shareRuns(sharing));
     registerMethod(CLOSE_WORKER, this::closeWorker);
   }
 
   private <Q, R> void registerMethod(RpcMethod<Q, R> method, Function<Q, R> handler) {
-    writers.getGateway().getTransport().register(method, Thread::startVirtualThread, request -> CompletableFuture.completedFuture(handler.apply(request)));
+    writers
+        .getGateway()
+        .getTransport()
+        .register(
+            method,
+            Thread::startVirtualThread,
+            request -> CompletableFuture.completedFuture(handler.apply(request)));
   }
 
   private long openWorker(long sharerCount) {
     if (workersById.size() >= MAX_WORKER_COUNT) {
-      throw new StoreException(StoreException.Code.UNAVAILABLE, "the node has reached its limit of %d retractions".formatted(MAX_WORKER_COUNT));
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE,
+          "the node has reached its limit of %d retractions".formatted(MAX_WORKER_COUNT));
     }
     long workerId = ThreadLocalRandom.current().nextLong();
     Worker worker = new Worker();
@@ -99,7 +122,9 @@ public final class RetractionServer implements AutoCloseable {
   private Worker getWorker(long workerId) {
     Worker worker = workersById.get(workerId);
     if (worker == null) {
-      throw new StoreException(StoreException.Code.CANCELLED, "retraction %d has expired, or the node has restarted".formatted(workerId));
+      throw new StoreException(
+          StoreException.Code.CANCELLED,
+          "retraction %d has expired, or the node has restarted".formatted(workerId));
     }
     worker.lastContactNanos = System.nanoTime();
     return worker;
@@ -112,14 +137,21 @@ public final class RetractionServer implements AutoCloseable {
     LongArrayList blankQuads = new LongArrayList();
     Deque<List<Span>> requests = new ArrayDeque<>(List.of(scan.spans()));
     do {
-      requests.addAll(scanner.scanPage(requests.remove(), scan.snapshot(), Deadline.createUnlimited(), quads -> {
-        writer.retractQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
-        quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
-        if (scan.returnsBlankQuads()) {
-          BlankQuadBuffer.selectBlankQuads(quads, blankQuads);
-        }
-      }));
-    } while (!requests.isEmpty() && !scanEnd.hasPassed() && blankQuads.size() < MAX_BLANK_CELL_COUNT);
+      requests.addAll(
+          scanner.scanPage(
+              requests.remove(),
+              scan.snapshot(),
+              Deadline.createUnlimited(),
+              quads -> {
+                writer.retractQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
+                quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
+                if (scan.returnsBlankQuads()) {
+                  BlankQuadBuffer.selectBlankQuads(quads, blankQuads);
+                }
+              }));
+    } while (!requests.isEmpty()
+        && !scanEnd.hasPassed()
+        && blankQuads.size() < MAX_BLANK_CELL_COUNT);
     return new ScanResult(quadCount.sum(), blankQuads.toLongArray(), List.copyOf(requests));
   }
 
@@ -152,7 +184,13 @@ public final class RetractionServer implements AutoCloseable {
 
     synchronized long shareRuns(Sharing sharing) {
       if (sharedRuns == null) {
-        sharedRuns = shuffleServer.shareRuns(sharing.loadId(), writer, () -> new SharedRuns.Metadata(writer.getRetractionCheck(sharing.snapshot()), LoadSummary.EMPTY));
+        sharedRuns =
+            shuffleServer.shareRuns(
+                sharing.loadId(),
+                writer,
+                () ->
+                    new SharedRuns.Metadata(
+                        writer.getRetractionCheck(sharing.snapshot()), LoadSummary.EMPTY));
       }
       return sharedRuns.getRunSetId();
     }

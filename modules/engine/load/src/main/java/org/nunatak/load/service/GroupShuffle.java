@@ -118,7 +118,7 @@ final class GroupShuffle {
 
   private void startShuffle(long loadId, Set<RunSetAddress> runSets) {
     Shuffle started = new Shuffle(gateway, loadId, runSets, /* isWholeLoad= */ true);
-shuffle = started;
+    shuffle = started;
     shuffledRunSets = runSets;
     CompletableFuture.supplyAsync(started::stageRows, Thread::startVirtualThread)
         .whenCompleteAsync(

@@ -1,16 +1,9 @@
 package org.nunatak.load.service;
 
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.nunatak.gateway.access.GraphAccess;
-import org.nunatak.load.protocol.InternalLoadMethods;
-
-import org.nunatak.load.retract.RetractionServer;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -19,21 +12,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.load.protocol.InternalLoadMethods;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.RequestFrames;
+import org.nunatak.load.retract.RetractionServer;
 import org.nunatak.load.shuffle.ShuffleServer;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
@@ -108,16 +106,22 @@ public final class LoadService implements AutoCloseable {
     this.isNodeReady = isNodeReady;
     this.writers = writers;
     signer = new LoadSigner(secret, this::getHistory);
-    
+
     this.timeout = timeout;
     gateway = writers.getGateway();
     retractionCounter = new RetractionCounter(gateway);
     shuffleServer = new ShuffleServer(writers);
-retractionServer = new RetractionServer(writers, graphScanner, shuffleServer);
+    retractionServer = new RetractionServer(writers, graphScanner, shuffleServer);
     groups = new LoadGroups(writers, timeout, this::isPartitioned, signer);
     bindMethods();
-for (RpcMethod<InternalLoadMethods.Call, byte[]> method : List.of(InternalLoadMethods.CALL, InternalLoadMethods.BULK_CALL)) {
-      gateway.getTransport().register(method, Thread::startVirtualThread, call -> CompletableFuture.completedFuture(handleInternalCall(call)));
+    for (RpcMethod<InternalLoadMethods.Call, byte[]> method :
+        List.of(InternalLoadMethods.CALL, InternalLoadMethods.BULK_CALL)) {
+      gateway
+          .getTransport()
+          .register(
+              method,
+              Thread::startVirtualThread,
+              call -> CompletableFuture.completedFuture(handleInternalCall(call)));
     }
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -197,8 +201,9 @@ for (RpcMethod<InternalLoadMethods.Call, byte[]> method : List.of(InternalLoadMe
           StoreException.Code.INVALID_INPUT, "a shuffle needs cluster version 6");
     }
     signer.checkLoad(request.load(), user);
-    return new LoadMethods.SharedSession(getSession(request.sessionId(), user).shareRuns(request.load().loadId(), user.access()));
-}
+    return new LoadMethods.SharedSession(
+        getSession(request.sessionId(), user).shareRuns(request.load().loadId(), user.access()));
+  }
 
   private LoadMethods.StagedData stageSession(LoadMethods.Staging request, LoadUser user) {
     signer.checkLoad(request.load(), user);
@@ -287,16 +292,22 @@ for (RpcMethod<InternalLoadMethods.Call, byte[]> method : List.of(InternalLoadMe
       throw new StoreException(StoreException.Code.UNAVAILABLE, "the node is stopping");
     }
     if (call.methodName().equals(LoadMethods.LIST_NODES.name())) {
-      return LoadMethods.LIST_NODES.responseCodec().encode(listNodes(node -> Long.toString(node.getNodeId())));
+      return LoadMethods.LIST_NODES
+          .responseCodec()
+          .encode(listNodes(node -> Long.toString(node.getNodeId())));
     }
     try {
-      return handleRequest(call.methodName(), new ByteArrayInputStream(call.body()), Deadline.createUnlimited(), new LoadUser(call.user(), GraphAccess.UNRESTRICTED));
+      return handleRequest(
+          call.methodName(),
+          new ByteArrayInputStream(call.body()),
+          Deadline.createUnlimited(),
+          new LoadUser(call.user(), GraphAccess.UNRESTRICTED));
     } catch (IOException failure) {
       throw new StoreException(StoreException.Code.UNAVAILABLE, failure.toString());
     }
   }
 
-public List<LoadStatus> listLoads() {
+  public List<LoadStatus> listLoads() {
     return sessions.values().stream().map(LoadSession::getStatus).toList();
   }
 
@@ -343,7 +354,9 @@ public List<LoadStatus> listLoads() {
   private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll, LoadUser user) {
     LoadSession session = getSession(poll.sessionId(), user);
     session.recordPoll(poll.loadSessionCount());
-    return session.getProgress(isPartitioned(), (int) Math.max(1, sessions.values().stream().filter(LoadSession::isParsing).count()));
+    return session.getProgress(
+        isPartitioned(),
+        (int) Math.max(1, sessions.values().stream().filter(LoadSession::isParsing).count()));
   }
 
   private boolean isPartitioned() {
@@ -367,7 +380,8 @@ public List<LoadStatus> listLoads() {
     checkCount("load sessions", sessions.size(), MAX_SESSION_COUNT);
     long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
     sessions.put(
-        new SessionKey(user.name(), sessionId), new LoadSession(loaderId, user.name(), writers, retractionServer, shuffleServer));
+        new SessionKey(user.name(), sessionId),
+        new LoadSession(loaderId, user.name(), writers, retractionServer, shuffleServer));
     return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
   }
 
@@ -430,7 +444,7 @@ public List<LoadStatus> listLoads() {
       lastReadyNanos = System.nanoTime();
     }
     groups.maintainGroups();
-retractionServer.closeIdleWorkers(timeout);
+    retractionServer.closeIdleWorkers(timeout);
     sessions.forEach((key, session) -> {
       if (session.isIdleFor(timeout)) {
         Thread.startVirtualThread(() -> closeSession(key));
@@ -443,7 +457,7 @@ retractionServer.closeIdleWorkers(timeout);
     timer.shutdownNow();
     retractionCounter.close();
     retractionServer.close();
-shuffleServer.close();
+    shuffleServer.close();
     groups.close();
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
   }

@@ -1,10 +1,5 @@
 package org.nunatak.load.service;
 
-import java.util.ArrayList;
-import org.nunatak.load.retract.DistributedRetraction;
-import org.nunatak.load.retract.RetractionServer;
-import org.nunatak.load.shuffle.Shuffle;
-
 import com.google.common.base.Ascii;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -15,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphAccess;
@@ -36,16 +31,19 @@ import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.BlankQuads;
 import org.nunatak.load.protocol.LoadMethods.Part;
 import org.nunatak.load.protocol.LoadMethods.PartResult;
+import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadSummary;
 import org.nunatak.load.protocol.TextDigest;
+import org.nunatak.load.retract.DistributedRetraction;
+import org.nunatak.load.retract.RetractionServer;
 import org.nunatak.load.service.LoadEnvelopes.StagedSegments;
 import org.nunatak.load.shuffle.SharedRuns;
+import org.nunatak.load.shuffle.Shuffle;
 import org.nunatak.load.shuffle.ShuffleServer;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.DocumentEncoder;
-import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.ReplicaDiskSpace;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
@@ -76,8 +74,8 @@ final class LoadSession implements AutoCloseable {
   private final BulkWriter writer;
   private final RequestAccount memory;
   private final BlankQuadBuffer blankQuads;
-private final DistributedRetraction retraction;
-private final ShuffleServer shuffleServer;
+  private final DistributedRetraction retraction;
+  private final ShuffleServer shuffleServer;
 
   /** Guarded by {@link #blankQuads}. */
   private final ProvisionalQuadBuffer provisionalQuads;
@@ -88,7 +86,7 @@ private final ShuffleServer shuffleServer;
   private final Map<Long, StreamedPart> openPartsById = new HashMap<>();
 
   private final CompletableFuture<@Nullable Void> closure = new CompletableFuture<>();
-private final long startNanos = System.nanoTime();
+  private final long startNanos = System.nanoTime();
   private final LongAdder quadCount = new LongAdder();
 
   /**
@@ -117,8 +115,13 @@ private final long startNanos = System.nanoTime();
   /** The union of the write grants under which this session has received changes. */
   private GraphScope usedGrants = GraphScope.NONE;
 
-  LoadSession(long loaderId, String user, BulkWriters writers, RetractionServer retractionServer, ShuffleServer shuffleServer) {
-this.shuffleServer = shuffleServer;
+  LoadSession(
+      long loaderId,
+      String user,
+      BulkWriters writers,
+      RetractionServer retractionServer,
+      ShuffleServer shuffleServer) {
+    this.shuffleServer = shuffleServer;
     this.loaderId = loaderId;
     userName = user;
     gateway = writers.getGateway();
@@ -126,7 +129,7 @@ this.shuffleServer = shuffleServer;
     writer = writers.createWriter();
     memory = gateway.getMemory().openRequest(user);
     blankQuads = new BlankQuadBuffer(memory);
-retraction = new DistributedRetraction(retractionServer, writer, blankQuads);
+    retraction = new DistributedRetraction(retractionServer, writer, blankQuads);
     provisionalQuads = new ProvisionalQuadBuffer(blankQuads, encoder::createProvisionalNodes);
   }
 
@@ -297,9 +300,9 @@ retraction = new DistributedRetraction(retractionServer, writer, blankQuads);
       clearedGraphIds.addAll(LongArrayList.wrap(graphIds));
     }
     return retraction.retractGraphs(graphIds, getBaseSnapshot());
-}
+  }
 
-private CompletableFuture<Snapshot> openSnapshot(long timestamp) {
+  private CompletableFuture<Snapshot> openSnapshot(long timestamp) {
     if (timestamp == 0) {
       return gateway.openSnapshot(SNAPSHOT_TIMEOUT);
     }
@@ -339,15 +342,21 @@ private CompletableFuture<Snapshot> openSnapshot(long timestamp) {
     return samples;
   }
 
-StagedSegments stage(long stagedLoadId, GraphAccess access) {
+  StagedSegments stage(long stagedLoadId, GraphAccess access) {
     prepareStaging(stagedLoadId, access);
     replaceSharedRuns(null);
     StagedSegments segments;
     if (retraction.shareRuns(stagedLoadId, getBaseSnapshot()).isEmpty()) {
-      segments = new StagedSegments(writer.stage(stagedLoadId), writer.getRetractionCheck(getBaseSnapshot()), createSummary(), null);
+      segments =
+          new StagedSegments(
+              writer.stage(stagedLoadId),
+              writer.getRetractionCheck(getBaseSnapshot()),
+              createSummary(),
+              null);
     } else {
       Shuffle.Result result = shuffleAlone(stagedLoadId, access);
-      segments = new StagedSegments(result.listReceipts(), result.getCheck(), createSummary(), null);
+      segments =
+          new StagedSegments(result.listReceipts(), result.getCheck(), createSummary(), null);
     }
     phase = "staged";
     retraction.close();
@@ -358,17 +367,32 @@ StagedSegments stage(long stagedLoadId, GraphAccess access) {
 
   /** Stages this session's rows together with its retractions on other nodes. */
   private Shuffle.Result shuffleAlone(long stagedLoadId, GraphAccess access) {
-    Shuffle shuffle = new Shuffle(gateway, stagedLoadId, Set.copyOf(shareRuns(stagedLoadId, access)), /* isWholeLoad= */ false);
+    Shuffle shuffle =
+        new Shuffle(
+            gateway,
+            stagedLoadId,
+            Set.copyOf(shareRuns(stagedLoadId, access)),
+            /* isWholeLoad= */ false);
     closure.thenRun(shuffle::cancelShuffle);
     return shuffle.stageRows();
   }
 
-/** Returns the addresses of this session's {@link SharedRuns}, which replace those of an earlier call. */
+  /**
+   * Returns the addresses of this session's {@link SharedRuns}, which replace those of an earlier
+   * call.
+   */
   List<RunSetAddress> shareRuns(long stagedLoadId, GraphAccess access) {
     prepareStaging(stagedLoadId, access);
-    SharedRuns shared = shuffleServer.shareRuns(stagedLoadId, writer, () -> new SharedRuns.Metadata(writer.getRetractionCheck(getBaseSnapshot()), createSummary()));
+    SharedRuns shared =
+        shuffleServer.shareRuns(
+            stagedLoadId,
+            writer,
+            () ->
+                new SharedRuns.Metadata(
+                    writer.getRetractionCheck(getBaseSnapshot()), createSummary()));
     replaceSharedRuns(shared);
-    List<RunSetAddress> addresses = new ArrayList<>(retraction.shareRuns(stagedLoadId, getBaseSnapshot()));
+    List<RunSetAddress> addresses =
+        new ArrayList<>(retraction.shareRuns(stagedLoadId, getBaseSnapshot()));
     addresses.add(new RunSetAddress(gateway.getNodeId(), shared.getRunSetId()));
     return addresses;
   }
@@ -469,7 +493,7 @@ StagedSegments stage(long stagedLoadId, GraphAccess access) {
         Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
   }
 
-/** Fails if a part of this session on another node is lost. */
+  /** Fails if a part of this session on another node is lost. */
   void recordPoll(int loadSessionCount) {
     writer.setRateShare(1.0 / Math.max(1, loadSessionCount));
     retraction.pollWorkers(loadSessionCount);
@@ -479,7 +503,7 @@ StagedSegments stage(long stagedLoadId, GraphAccess access) {
     return phase.equals("parsing");
   }
 
-void recordContact() {
+  void recordContact() {
     lastContactNanos = System.nanoTime();
   }
 
@@ -491,8 +515,8 @@ void recordContact() {
   public synchronized void close() {
     partDeadlines.forEach(Deadline::cancel);
     openPartsById.values().forEach(StreamedPart::close);
-closure.complete(null);
-retraction.close();
+    closure.complete(null);
+    retraction.close();
     replaceSharedRuns(null);
     writer.close();
     blankQuads.close();

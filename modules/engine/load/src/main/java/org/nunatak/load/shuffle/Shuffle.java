@@ -1,9 +1,5 @@
 package org.nunatak.load.shuffle;
 
-import org.nunatak.load.protocol.NodeCalls;
-import org.jspecify.annotations.Nullable;
-import org.nunatak.protocol.RetryPolicy;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,10 +10,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import org.nunatak.gateway.bulk.BulkCommits.Receipt;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.bulk.BulkCommits.Receipt;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
+import org.nunatak.load.protocol.NodeCalls;
 import org.nunatak.load.shuffle.ShuffleMethods.Description;
 import org.nunatak.load.shuffle.ShuffleMethods.Request;
 import org.nunatak.load.shuffle.ShuffleMethods.Source;
@@ -27,6 +25,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.RangeMap;
+import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
@@ -63,12 +62,12 @@ public final class Shuffle {
   private final long loadId;
   private final long shuffleId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final List<Source> sources;
-private final boolean isWholeLoad;
+  private final boolean isWholeLoad;
   private final Deadline deadline = Deadline.createUnlimited();
 
   /** Unless {@code isWholeLoad}, other segments may have the same keys as {@code runSets}. */
-public Shuffle(Gateway gateway, long loadId, Set<RunSetAddress> runSets, boolean isWholeLoad) {
-this.isWholeLoad = isWholeLoad;
+  public Shuffle(Gateway gateway, long loadId, Set<RunSetAddress> runSets, boolean isWholeLoad) {
+    this.isWholeLoad = isWholeLoad;
     this.gateway = gateway;
     this.loadId = loadId;
     sources =
@@ -95,8 +94,9 @@ this.isWholeLoad = isWholeLoad;
       List<SharedRuns.Metadata> metadata =
           descriptions.stream().flatMap(description -> description.metadata().stream()).toList();
       RetractionCheck check = combineChecks(metadata);
-List<Span> spans = planSpans(descriptions);
-      List<ReceiptSequence> receipts = runTasks(spans, descriptions, isWholeLoad && check != null && check.isReplacement());
+      List<Span> spans = planSpans(descriptions);
+      List<ReceiptSequence> receipts =
+          runTasks(spans, descriptions, isWholeLoad && check != null && check.isReplacement());
       callSources(ShuffleMethods.COMPLETE_SHUFFLE);
       LOGGER.info(
           "merged and staged load {} in {} tasks on {} nodes in {} ms",
@@ -120,8 +120,12 @@ List<Span> spans = planSpans(descriptions);
     deadline.cancel();
   }
 
-private static @Nullable RetractionCheck combineChecks(List<SharedRuns.Metadata> metadata) {
-    return metadata.stream().map(SharedRuns.Metadata::check).filter(Objects::nonNull).reduce(RetractionCheck::combineWith).orElse(null);
+  private static @Nullable RetractionCheck combineChecks(List<SharedRuns.Metadata> metadata) {
+    return metadata.stream()
+        .map(SharedRuns.Metadata::check)
+        .filter(Objects::nonNull)
+        .reduce(RetractionCheck::combineWith)
+        .orElse(null);
   }
 
   /** Returns spans of about equal size, in an order that uses all sources and replicas evenly. */

@@ -1,18 +1,11 @@
 package org.nunatak.load.shuffle;
 
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.Gateway;
 import org.nunatak.protocol.KeySample;
-import org.nunatak.protocol.NodeInfo;
-import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
-import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.Key;
 
 /** The messages of a {@link Shuffle}. All need cluster version 6, and are harmless to repeat. */
@@ -70,8 +63,6 @@ final class ShuffleMethods {
 
   static final RpcMethod<Request, Empty> CANCEL_SHUFFLE =
       RpcMethod.of("load.cancelShuffle", Request.class, Empty.class);
-
-
 
   private ShuffleMethods() {}
 }

@@ -1,8 +1,5 @@
 package org.nunatak.load.shuffle;
 
-import org.nunatak.load.protocol.NodeCalls;
-import org.nunatak.protocol.RetryPolicy;
-
 import com.google.common.collect.Comparators;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -11,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.load.protocol.NodeCalls;
 import org.nunatak.load.shuffle.ShuffleMethods.Page;
 import org.nunatak.load.shuffle.ShuffleMethods.PageRequest;
 import org.nunatak.load.shuffle.ShuffleMethods.Request;
@@ -19,6 +17,7 @@ import org.nunatak.load.shuffle.ShuffleMethods.Task;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.SegmentStager;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.Key;
@@ -120,7 +119,9 @@ final class ShuffleTask {
           request.source().nodeId(),
           ShuffleMethods.READ_PAGE,
           new PageRequest(request, remainder, pageBytes),
-          PAGE_TIMEOUT, RetryPolicy.BULK, deadline);
+          PAGE_TIMEOUT,
+          RetryPolicy.BULK,
+          deadline);
     }
   }
 }

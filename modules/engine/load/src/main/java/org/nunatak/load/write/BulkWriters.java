@@ -34,9 +34,9 @@ public final class BulkWriters implements AutoCloseable {
   private static final int NANOS_PER_ADDED_QUAD = 1000;
 
   /** A retracted quad is usually read from a replica, and so only sorted. */
-private static final int NANOS_PER_RETRACTED_QUAD = 300;
+  private static final int NANOS_PER_RETRACTED_QUAD = 300;
 
-private static final int NANOS_PER_MERGED_ROW = 50;
+  private static final int NANOS_PER_MERGED_ROW = 50;
 
   private static final int MIN_RUN_QUAD_COUNT = 4096;
   private static final int QUAD_BYTES = IndexOrder.COLUMN_COUNT * Long.BYTES;
@@ -128,7 +128,9 @@ private static final int NANOS_PER_MERGED_ROW = 50;
   }
 
   /** Blocks until the scheduler permits adding {@code quadCount} quads, or retracting them. */
-  void acquireQuads(long quadCount, boolean areRetracted) { workAccount.acquireNanos(quadCount * (areRetracted ? NANOS_PER_RETRACTED_QUAD : NANOS_PER_ADDED_QUAD));
+  void acquireQuads(long quadCount, boolean areRetracted) {
+    workAccount.acquireNanos(
+        quadCount * (areRetracted ? NANOS_PER_RETRACTED_QUAD : NANOS_PER_ADDED_QUAD));
   }
 
   /** Blocks until the scheduler permits merging {@code rowCount} rows of one order. */

@@ -1,7 +1,5 @@
 package org.nunatak.load.write;
 
-import org.nunatak.runtime.WorkClass;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -31,6 +29,7 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 import org.nunatak.term.TermSource;
@@ -54,7 +53,6 @@ public final class DocumentEncoder {
 
   /** Each request to the lexicon waits for the slowest of all nodes, so workers mostly wait. */
   private static final int WORKERS_PER_CORE = 5;
-
 
   private static final int MAX_PIECES_PER_DOCUMENT = 8;
 
@@ -100,18 +98,20 @@ public final class DocumentEncoder {
                     .getRetrier()
                     .retryBlocking(RetryPolicy.BULK, () -> dictionary.internTerms(terms)),
             () -> gateway.getClusterState().getNodes().size(),
-            gateway.getOverloadController()::isServingClients, gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD)::getDelayNanos);
+            gateway.getOverloadController()::isServingClients,
+            gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD)::getDelayNanos);
     termSource =
         (ids, count, byteLimit) ->
             gateway
                 .getRetrier()
                 .retryBlocking(RetryPolicy.BULK, () -> dictionary.getTerms(ids, count, byteLimit));
-    
+
     workerCount =
         Math.clamp(
             memoryByteLimit / (WORKER_BUFFER_BYTES + MIN_CACHE_BYTES),
             2,
-            Math.max(MIN_WORKER_LIMIT, WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors()));
+            Math.max(
+                MIN_WORKER_LIMIT, WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors()));
     long cacheBytes =
         Math.clamp(
             memoryByteLimit / workerCount - WORKER_BUFFER_BYTES, MIN_CACHE_BYTES, MAX_CACHE_BYTES);

@@ -68,8 +68,15 @@ public final class GraphScanner implements AutoCloseable {
 
   /** Returns the spans of {@code graphIds}, which ascend, in groups that each lie in one range. */
   public Deque<List<Span>> planRequests(long[] graphIds) {
-    List<Span> spans = Arrays.stream(graphIds).mapToObj(graphId -> graphId == IndexOrder.DEFAULT_GRAPH ? Span.ofAll(Keyspace.SPO) : Span.of(Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0))).toList();
-RangeMap rangeMap = gateway.getClusterState().getRangeMap();
+    List<Span> spans =
+        Arrays.stream(graphIds)
+            .mapToObj(graphId ->
+                graphId == IndexOrder.DEFAULT_GRAPH
+                    ? Span.ofAll(Keyspace.SPO)
+                    : Span.of(
+                        Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0)))
+            .toList();
+    RangeMap rangeMap = gateway.getClusterState().getRangeMap();
     Map<Span, List<Span>> spansByRange = new LinkedHashMap<>();
     for (Span span : spans) {
       rangeMap
@@ -86,11 +93,21 @@ RangeMap rangeMap = gateway.getClusterState().getRangeMap();
     return requests;
   }
 
-  /** Passes the first quads of one request to {@code consumer}, and returns the requests for the others. Blocks. */
-  public List<List<Span>> scanPage(List<Span> request, long snapshot, Deadline deadline, Consumer<long[]> consumer) {
+  /**
+   * Passes the first quads of one request to {@code consumer}, and returns the requests for the
+   * others. Blocks.
+   */
+  public List<List<Span>> scanPage(
+      List<Span> request, long snapshot, Deadline deadline, Consumer<long[]> consumer) {
     deadline.checkActive();
     List<Span> requestedSpans = List.copyOf(request);
-    CompletableFuture<List<RangeReader.Part<Page>>> parts = gateway.getRetrier().retryAsync(RetryPolicy.BULK, deadline, () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT));
+    CompletableFuture<List<RangeReader.Part<Page>>> parts =
+        gateway
+            .getRetrier()
+            .retryAsync(
+                RetryPolicy.BULK,
+                deadline,
+                () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT));
     List<List<Span>> remainingRequests = new ArrayList<>();
     for (RangeReader.Part<Page> part : Futures.await(parts, deadline)) {
       consumer.accept(part.response().quads());
@@ -101,7 +118,7 @@ RangeMap rangeMap = gateway.getClusterState().getRangeMap();
     return remainingRequests;
   }
 
-/** Of the subject order, it returns only the default graph. */
+  /** Of the subject order, it returns only the default graph. */
   private static Page readPage(LocalRead read, List<Span> spans) {
     IndexOrder order = spans.getFirst().keyspace().getOrder();
     StatementCursor cursor = read.openCursor(order);

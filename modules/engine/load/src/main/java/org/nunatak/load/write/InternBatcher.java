@@ -1,15 +1,14 @@
 package org.nunatak.load.write;
 
 import java.time.Duration;
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
-
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Futures;
 import org.nunatak.runtime.memory.SizeLimit;
@@ -38,7 +37,7 @@ final class InternBatcher {
 
   private static final Duration MAX_LINGER_DURATION = Duration.ofSeconds(1);
 
-private static final class Batch {
+  private static final class Batch {
     final TermBatchBuilder terms = new TermBatchBuilder();
     final CompletableFuture<long[]> ids = new CompletableFuture<>();
   }
@@ -47,15 +46,19 @@ private static final class Batch {
   private final IntSupplier nodeCount;
   private final Semaphore requestPermits = new Semaphore(IDLE_CONCURRENCY, true);
   private final BooleanSupplier isServingClients;
-private final LongSupplier schedulerDelayNanos;
+  private final LongSupplier schedulerDelayNanos;
   private @Nullable Batch openBatch;
   private int runningCount;
 
-  /** {@code schedulerDelayNanos} gives the time for which the scheduler holds back encoded quads. */
-InternBatcher(Function<TermBatch, long[]> internFunction,
+  /**
+   * {@code schedulerDelayNanos} gives the time for which the scheduler holds back encoded quads.
+   */
+  InternBatcher(
+      Function<TermBatch, long[]> internFunction,
       IntSupplier nodeCount,
-      BooleanSupplier isServingClients, LongSupplier schedulerDelayNanos) {
-this.schedulerDelayNanos = schedulerDelayNanos;
+      BooleanSupplier isServingClients,
+      LongSupplier schedulerDelayNanos) {
+    this.schedulerDelayNanos = schedulerDelayNanos;
     this.isServingClients = isServingClients;
     this.internFunction = internFunction;
     this.nodeCount = nodeCount;
@@ -124,7 +127,9 @@ this.schedulerDelayNanos = schedulerDelayNanos;
   private synchronized void awaitStart(Batch batch) throws InterruptedException {
     try {
       // A throttled load loses nothing by collecting more terms, and sends fewer messages.
-      long endNanos = System.nanoTime() + Math.min(schedulerDelayNanos.getAsLong() / 2, MAX_LINGER_DURATION.toNanos());
+      long endNanos =
+          System.nanoTime()
+              + Math.min(schedulerDelayNanos.getAsLong() / 2, MAX_LINGER_DURATION.toNanos());
       while (openBatch == batch && endNanos - System.nanoTime() > 0) {
         TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
       }

@@ -11,8 +11,16 @@ import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 class SessionPoolTest {
   @ParameterizedTest
   @CsvSource({
-    "3, 1, 2, 1, true", "48, 1, 16, 1, false", "48, 48, 0, 1, true", "48, 48, 2, 1, true", "48, 48, 3, 3, false", "48, 48, 3, 48, true", "3, 21, 1, 7, false", "42, 20, 6, 3, true", "42, 20, 7, 3, false"
-})
+    "3, 1, 2, 1, true",
+    "48, 1, 16, 1, false",
+    "48, 48, 0, 1, true",
+    "48, 48, 2, 1, true",
+    "48, 48, 3, 3, false",
+    "48, 48, 3, 48, true",
+    "3, 21, 1, 7, false",
+    "42, 20, 6, 3, true",
+    "42, 20, 7, 3, false"
+  })
   void opensSessionsUpToTheLoadersShareOfTheNodes(
       int nodeCount, int loaderCount, int sessionCount, int nodeSessionCount, boolean expected) {
     List<SessionProgress> sessions =
@@ -22,5 +30,4 @@ class SessionPoolTest {
                 sessions, SessionPool.computeNodeShare(nodeCount, loaderCount)))
         .isEqualTo(expected);
   }
-
 }

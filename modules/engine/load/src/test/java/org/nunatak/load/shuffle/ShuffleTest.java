@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -25,8 +24,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommit;
-import org.nunatak.gateway.bulk.BulkCommits.Receipt;
-import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.LoadSummary;
@@ -234,8 +231,9 @@ class ShuffleTest {
   }
 
   private long publishLoad(Shuffle.Result result) {
-    return Futures.await(commit.publishLoad(result.listReceipts(), result.getCheck(), null, "loader"));
-}
+    return Futures.await(
+        commit.publishLoad(result.listReceipts(), result.getCheck(), null, "loader"));
+  }
 
   private void assertStored(long snapshot, Set<Key> expected) {
     for (Keyspace keyspace : List.of(Keyspace.SPO, Keyspace.POS, Keyspace.OSP)) {

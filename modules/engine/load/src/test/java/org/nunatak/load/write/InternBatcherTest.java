@@ -13,7 +13,8 @@ class InternBatcherTest {
   @Test
   void returnsEachCallersIds() {
     MemoryDictionary dictionary = new MemoryDictionary();
-    InternBatcher batcher = new InternBatcher(dictionary::internTerms, () -> 1, () -> true, () -> 100_000);
+    InternBatcher batcher =
+        new InternBatcher(dictionary::internTerms, () -> 1, () -> true, () -> 100_000);
     IntStream.range(0, 500)
         .parallel()
         .forEach(seed -> {

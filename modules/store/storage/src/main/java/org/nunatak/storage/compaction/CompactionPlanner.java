@@ -171,20 +171,29 @@ final class CompactionPlanner {
   private boolean hasIdleOverhead(List<Slice> slices, double overhead) {
     Slice largest = slices.getLast();
     return slices.stream().allMatch(slice -> slice.getMaxTimestamp() <= retention.watermark())
-        && ((isStoreIdle ? overhead >= IDLE_STORE_OVERHEAD : overhead - computeLoadedOverhead(slices) >= IDLE_PARTITION_OVERHEAD)
+        && ((isStoreIdle
+                ? overhead >= IDLE_STORE_OVERHEAD
+                : overhead - computeLoadedOverhead(slices) >= IDLE_PARTITION_OVERHEAD)
             || (largest.getMinTimestamp() < largest.getMaxTimestamp()
                 && retention.raiseTimestamp(largest.getMinTimestamp())
                     == retention.raiseTimestamp(largest.getMaxTimestamp()))
             || (isStoreIdle && slices.stream().anyMatch(this::hasGarbage)));
   }
 
-  /** Rows of a load count only toward {@link #OPTIONAL_OVERHEAD}, or each nightly load would rewrite the store. */
+  /**
+   * Rows of a load count only toward {@link #OPTIONAL_OVERHEAD}, or each nightly load would rewrite
+   * the store.
+   */
   private static double computeLoadedOverhead(List<Slice> slicesBySize) {
-    List<Slice> loaded = slicesBySize.subList(0, slicesBySize.size() - 1).stream().filter(slice -> slice.loadTimestamp() != 0 && slice.getSegment().getRetractionCount() == 0).toList();
+    List<Slice> loaded =
+        slicesBySize.subList(0, slicesBySize.size() - 1).stream()
+            .filter(
+                slice -> slice.loadTimestamp() != 0 && slice.getSegment().getRetractionCount() == 0)
+            .toList();
     return (double) countRows(loaded) / slicesBySize.getLast().getRowCount();
   }
 
-private boolean hasGarbage(Slice slice) {
+  private boolean hasGarbage(Slice slice) {
     Segment segment = slice.getSegment();
     return segment.getRetractionCount() + segment.getShadowedRowCount() > 0
         || 2L * liveRowCounts.getOrDefault(slice.file(), 0) < segment.getRowCount();
