@@ -121,6 +121,11 @@ public final class PeerHealth {
   /** Records the latency of a short remote read. */
   public void recordReadLatency(PeerState peer, long latencyNanos) {
     hedgeDelay.recordLatency(latencyNanos);
+    recordPeerLatency(peer, latencyNanos);
+  }
+
+  /** Like {@link #recordReadLatency}, for a kind of request that has its own {@link HedgeDelay}. */
+  public void recordPeerLatency(PeerState peer, long latencyNanos) {
     long boundedNanos = Math.min(latencyNanos, HedgeDelay.MAXIMUM.toNanos());
     long meanNanos = meanReadLatencyNanos;
     meanReadLatencyNanos = meanNanos + (boundedNanos - meanNanos) / READ_AVERAGE_LENGTH;

@@ -45,7 +45,7 @@ final class SnapshotRequest {
   }
 
   static CompletableFuture<Long> start(GatewayContext context, ProbeTargets probeTargets) {
-    ProbeTargets.Choice choice = probeTargets.chooseTargets(context.loop().getNanoTime());
+    ProbeTargets.Choice choice = probeTargets.chooseTargets();
     SnapshotRequest request = new SnapshotRequest(context, probeTargets, choice.voters());
     Duration retryDelay = Comparators.min(choice.retryDelay(), MAX_FIRST_RETRY_DELAY);
     request.probe(choice.targets(), choice.targets().isEmpty(), retryDelay);
@@ -88,17 +88,11 @@ final class SnapshotRequest {
   }
 
   private void sendProbe(Peer peer) {
-    long sendNanos = context.loop().getNanoTime();
-    probeTargets.recordProbe(peer, sendNanos);
-    context
-        .transport()
-        .call(peer, TermProbe.METHOD, Empty.INSTANCE, PROBE_TIMEOUT)
-        .whenComplete((answer, _) -> {
-          if (answer != null) {
-            probeTargets.recordAnswer(peer, sendNanos, context.loop().getNanoTime());
-          }
-          handleAnswer(peer, answer);
-        });
+    probeTargets
+        .observeProbe(
+            peer,
+            () -> context.transport().call(peer, TermProbe.METHOD, Empty.INSTANCE, PROBE_TIMEOUT))
+        .whenComplete((answer, _) -> handleAnswer(peer, answer));
   }
 
   private void handleAnswer(Peer peer, @Nullable TermProbe answer) {

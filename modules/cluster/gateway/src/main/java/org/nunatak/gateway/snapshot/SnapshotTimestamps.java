@@ -45,7 +45,7 @@ final class SnapshotTimestamps {
   private record StartedRequest(long number, CompletableFuture<Long> timestamp) {}
 
   private final GatewayContext context;
-  private final ProbeTargets probeTargets = new ProbeTargets();
+  private final ProbeTargets probeTargets;
   private final AtomicLong highestAnsweredNumber = new AtomicLong();
 
   /** Written before the request's first message is sent. */
@@ -71,6 +71,9 @@ final class SnapshotTimestamps {
 
   SnapshotTimestamps(GatewayContext context) {
     this.context = context;
+    probeTargets =
+        new ProbeTargets(
+            context.peers().getHealth(), context.self().nodeId(), context.loop()::getNanoTime);
     lastStartNanos = context.loop().getNanoTime();
     relayRetryNanos = lastStartNanos;
     nextPermitNanos = lastStartNanos;
