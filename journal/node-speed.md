@@ -20,7 +20,8 @@ It sends that with its statistics, once a second. The leader compares all delays
   A late timer also counts the samples that it has missed, each with its own delay, or a long pause would count like a short one.
 - **The median of five windows of 400 ms**, so one collection of any length marks no node.
 - **The round trip** covers a slow network, which no timer sees. It is not sampled while the node's own traffic fills its link.
-- **Relative to the median, and for at most a fifth of the nodes.** An overload of all nodes marks none, and the others get at most a quarter more work.
+- **Relative to the median, and bounded.** An overload of all nodes marks none. Slow, cold and unreachable nodes together are at most a third, for which a cluster is sized anyway; a tenth can be slow in any case.
+  The first bound was a fifth. But on 12 real machines, 15 to 25% of the hosts were slow at a time, and two slow gateways of 42 at full weight get 5% of the queries and set the p99.
 - **A delay rises at once, and halves in 3 s.** An avoided node has less to do and looks faster, so it would otherwise oscillate.
 - **The leader compares itself with the voters only**, needs twice their delay plus 4 ms for 1.5 s, and prefers a successor that is not slow.
   The timer has a thread of its own, so the leader's queue of work does not count. A successor of a slow leader waits 30 s before it does the same.

@@ -182,6 +182,7 @@ final class Leadership {
     slowNodes.updateDelays(
         context.nodes().getDelayNanos(),
         context.nodes().countReachableNodes(),
+        context.getState().getNodes().size(),
         context.loop().getNanoTime());
     acknowledgements.expirePending();
     changes.samplePosition();

@@ -20,8 +20,14 @@ public final class SlowNodeDetector {
 
   private static final double EXCESS_MARGIN_NANOS = 1e6;
 
-  /** One of this many nodes can be slow, so the others get at most a quarter more work. */
-  private static final int NODES_PER_SLOW_NODE = 5;
+  /**
+   * Unreachable, cold and slow nodes together are at most one of this many, because a cluster is
+   * sized for the loss of a zone.
+   */
+  private static final int NODES_PER_AVOIDED_NODE = 3;
+
+  /** One of this many can be slow in any case, since a few slow nodes suffice to set the p99. */
+  private static final int NODES_PER_SLOW_NODE = 10;
 
   /** A delay rises at once and falls at this rate, because an avoided node looks faster. */
   private static final double DELAY_HALF_LIFE_NANOS = 3e9;
@@ -55,12 +61,12 @@ public final class SlowNodeDetector {
   }
 
   /**
-   * Selects the slow nodes.
+   * Selects the slow nodes. Follows {@link #updateWarmUps}.
    *
    * @param delayNanosByNode the last delay of each reachable node that has reported one
-   * @param reachableCount the number of all reachable nodes
    */
-  public void updateDelays(Map<Long, Long> delayNanosByNode, int reachableCount, long nowNanos) {
+  public void updateDelays(
+      Map<Long, Long> delayNanosByNode, int reachableCount, int nodeCount, long nowNanos) {
     double decay = Math.pow(0.5, (double) (nowNanos - updateNanos) / DELAY_HALF_LIFE_NANOS);
     updateNanos = nowNanos;
     reportedNanosByNode = delayNanosByNode;
@@ -70,7 +76,12 @@ public final class SlowNodeDetector {
             nodeId, Math.max((double) nanos, decay * peakNanosByNode.getOrDefault(nodeId, 0.0))));
     peakNanosByNode = peaks;
     if (2 * peaks.size() > reachableCount) {
-      speedsBySlowNode = selectSlowNodes(Math.max(1, reachableCount / NODES_PER_SLOW_NODE));
+      int spareCount =
+          nodeCount / NODES_PER_AVOIDED_NODE
+              - (nodeCount - reachableCount)
+              - speedsByColdNode.size();
+      speedsBySlowNode =
+          selectSlowNodes(Math.max(spareCount, Math.max(1, nodeCount / NODES_PER_SLOW_NODE)));
     }
   }
 
@@ -95,6 +106,7 @@ public final class SlowNodeDetector {
     Map<Long, Double> excessNanosByNode = new HashMap<>(peakNanosByNode);
     excessNanosByNode.replaceAll(
         (nodeId, nanos) -> (nanos - medianNanos) * (speedsBySlowNode.containsKey(nodeId) ? 2 : 1));
+    excessNanosByNode.keySet().removeAll(speedsByColdNode.keySet());
     return excessNanosByNode.entrySet().stream()
         .filter(entry -> entry.getValue() > limitNanos)
         .sorted(Map.Entry.<Long, Double>comparingByValue().reversed())
@@ -113,7 +125,7 @@ public final class SlowNodeDetector {
   /** Returns the speed of each slow or cold node, relative to the median node. */
   Map<Long, Double> getSlowNodes() {
     Map<Long, Double> speeds = new HashMap<>(speedsBySlowNode);
-    speedsByColdNode.forEach((nodeId, speed) -> speeds.merge(nodeId, speed, Math::min));
+    speeds.putAll(speedsByColdNode);
     return ImmutableMap.copyOf(speeds);
   }
 

@@ -24,11 +24,23 @@ final class SlowNodeDetectorTest {
   }
 
   @Test
-  void atMostAFifthOfTheNodesIsSlow() {
+  void atMostAThirdOfTheNodesIsAvoided() {
     reportDelays(Duration.ZERO, 1, 1, 1, 1, 1, 1, 10, 25, 20, 15);
 
-    assertThat(detector.getSlowNodes()).containsOnlyKeys(7L, 8L);
+    assertThat(detector.getSlowNodes()).containsOnlyKeys(7L, 8L, 9L);
     assertThat(detector.getSlowNodes().get(7L)).isCloseTo(0.2, within(0.001));
+
+    detector.updateWarmUps(Map.of(0L, 1.0, 1L, 0.0, 2L, 0.0));
+    reportDelays(Duration.ZERO, 1, 1, 1, 1, 1, 1, 10, 25, 20, 15);
+    assertThat(detector.getSlowNodes()).containsOnlyKeys(0L, 7L, 8L);
+  }
+
+  @Test
+  void theSlowestNodeIsAvoidedAlsoWhileAZoneIsDown() {
+    detector.updateDelays(
+        Map.of(1L, 1L, 2L, 1L, 3L, 1L, 4L, 1L, 5L, 9_000_000L, 6L, 8_000_000L), 6, 9, nowNanos);
+
+    assertThat(detector.getSlowNodes()).containsOnlyKeys(5L);
   }
 
   @Test
@@ -56,9 +68,9 @@ final class SlowNodeDetectorTest {
   void aNewLeaderKeepsTheSlowNodesUntilMostNodesHaveReported() {
     SlowNodeDetector successor = new SlowNodeDetector(Map.of(7L, 0.5), nowNanos);
 
-    successor.updateDelays(Map.of(1L, 1000L), 3, nowNanos);
+    successor.updateDelays(Map.of(1L, 1000L), 3, 3, nowNanos);
     assertThat(successor.isSlow(7)).isTrue();
-    successor.updateDelays(Map.of(1L, 1000L, 7L, 1000L), 3, nowNanos);
+    successor.updateDelays(Map.of(1L, 1000L, 7L, 1000L), 3, 3, nowNanos);
     assertThat(successor.isSlow(7)).isFalse();
   }
 
@@ -94,6 +106,6 @@ final class SlowNodeDetectorTest {
     for (int index = 0; index < delayMillis.length; index++) {
       nanosByNode.put((long) index, (long) (delayMillis[index] * 1e6));
     }
-    detector.updateDelays(nanosByNode, delayMillis.length, nowNanos);
+    detector.updateDelays(nanosByNode, delayMillis.length, delayMillis.length, nowNanos);
   }
 }
