@@ -95,8 +95,12 @@ public final class PeerState {
   }
 
   synchronized void recordReadLatency(long latencyNanos) {
-    readLatencyNanos += (latencyNanos - readLatencyNanos) / READ_AVERAGE_LENGTH;
-    readLatencyTimeNanos = nanoClock.getAsLong();
+    long nowNanos = nanoClock.getAsLong();
+    // An average that has faded further than the new sample would hide a peer that is still slow.
+    long averageNanos =
+        Math.min(readLatencyNanos, Math.max(latencyNanos, getReadLatencyNanos(nowNanos)));
+    readLatencyNanos = averageNanos + (latencyNanos - averageNanos) / READ_AVERAGE_LENGTH;
+    readLatencyTimeNanos = nowNanos;
   }
 
   synchronized long getReadLatencyNanos(long nowNanos) {

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 import org.nunatak.protocol.PeerHealth;
 
 /**
- * Chooses the nodes for forwarded queries from what earlier ones have shown, and limits their
+ * Chooses the nodes for forwarded queries by {@link PeerHealth#getReadCost}, and limits their
  * hedges. Thread-safe; a lost update does no harm.
  */
 final class TargetSelector {
@@ -21,17 +21,6 @@ final class TargetSelector {
   /** Bounds the refusals of an overloaded holder to two per second and sender. */
   private static final Duration REFUSAL_BACKOFF = Duration.ofMillis(500);
 
-  /** In a large cluster, a node sends each holder a query only every few seconds. */
-  private static final Duration DELAY_HALF_LIFE = Duration.ofSeconds(20);
-
-  private static final int DELAY_AVERAGE_LENGTH = 4;
-
-  /** One pause counts as at most this many typical delays. */
-  private static final int MAX_DELAY_RATIO = 8;
-
-  /** Smaller differences are ignored, or all senders would prefer the same node. */
-  private static final double SLOW_DELAY_RATIO = 1.5;
-
   /** A median changes by this factor with each sample. */
   private static final double MEDIAN_STEP = 1.05;
 
@@ -40,15 +29,12 @@ final class TargetSelector {
   private static final int QUERIES_PER_HEDGE = 8;
   private static final int MAX_HEDGE_CREDIT = 32 * QUERIES_PER_HEDGE;
 
-  /** {@code delayNanos} is the mean time that queries have spent in the network and in queues. */
-  private record Observation(long timeNanos, double delayNanos) {}
-
   private final PeerHealth health;
   private final LongSupplier nanoClock;
-  private final Map<Long, Observation> observationsByNode = new ConcurrentHashMap<>();
+
   private final Map<Long, Long> retryNanosByNode = new ConcurrentHashMap<>();
   private final AtomicInteger hedgeCredit = new AtomicInteger(MAX_HEDGE_CREDIT);
-  private volatile double medianDelayNanos = (double) MIN_HEDGE_DELAY.toNanos();
+
   private volatile double medianLatencyNanos = (double) MIN_HEDGE_DELAY.toNanos();
 
   TargetSelector(PeerHealth health, LongSupplier nanoClock) {
@@ -69,9 +55,7 @@ final class TargetSelector {
       long nodeId = nodeIds.get((firstIndex + offset) % nodeIds.size());
       if (isEligible.test(nodeId) && !health.isUnresponsive(nodeId)) {
         candidateCount++;
-        double cost =
-            health.getReadCost(nodeId)
-                + Math.max(0, getDelayNanos(nodeId) / medianDelayNanos - SLOW_DELAY_RATIO);
+        double cost = health.getReadCost(nodeId);
         if (cost < bestCost) {
           best = OptionalLong.of(nodeId);
           bestCost = cost;
@@ -92,17 +76,14 @@ final class TargetSelector {
 
   void recordAnswer(long nodeId, long latencyNanos, long executionNanos) {
     medianLatencyNanos = updateMedian(medianLatencyNanos, latencyNanos);
-    medianDelayNanos = updateMedian(medianDelayNanos, latencyNanos - executionNanos);
+
     recordDelay(nodeId, latencyNanos - executionNanos);
     hedgeCredit.updateAndGet(credit -> Math.min(MAX_HEDGE_CREDIT, credit + 1));
   }
 
+  /** Records the time that a query has spent in the network and in queues. */
   void recordDelay(long nodeId, long delayNanos) {
-    double meanNanos = getDelayNanos(nodeId);
-    meanNanos +=
-        (Math.min((double) delayNanos, MAX_DELAY_RATIO * medianDelayNanos) - meanNanos)
-            / DELAY_AVERAGE_LENGTH;
-    observationsByNode.put(nodeId, new Observation(nanoClock.getAsLong(), meanNanos));
+    health.recordPeerLatency(health.getPeer(nodeId), Math.max(0, delayNanos));
   }
 
   /** Returns the time after which a query that usually runs for {@code executionNanos} is late. */
@@ -116,20 +97,6 @@ final class TargetSelector {
     return hedgeCredit.getAndUpdate(
             credit -> credit >= QUERIES_PER_HEDGE ? credit - QUERIES_PER_HEDGE : credit)
         >= QUERIES_PER_HEDGE;
-  }
-
-  /** The delay of an unused node approaches the median, so that it is tried again. */
-  private double getDelayNanos(long nodeId) {
-    Observation observation = observationsByNode.get(nodeId);
-    double medianNanos = medianDelayNanos;
-    return observation == null
-        ? medianNanos
-        : medianNanos
-            + (observation.delayNanos() - medianNanos)
-                * Math.pow(
-                    0.5,
-                    (double) (nanoClock.getAsLong() - observation.timeNanos())
-                        / (double) DELAY_HALF_LIFE.toNanos());
   }
 
   private static double updateMedian(double median, long sample) {

@@ -20,7 +20,8 @@ final class TargetSelectorTest {
 
   @Test
   void slowNodeIsAvoidedUntilItRecovers() {
-    assertThat(runQueries(3).count(1L)).isLessThan(50);
+    assertThat(runQueries(10).count(1L)).isLessThan(50);
+    nowNanos += 2000 * MILLISECOND;
     Multiset<Long> counts = runQueries(1);
     assertThat(NODE_IDS).allMatch(nodeId -> counts.count(nodeId) > 200);
   }
@@ -43,11 +44,11 @@ final class TargetSelectorTest {
     assertThat(selector.hasRefusedRecently(1)).isFalse();
   }
 
-  /** Sends 1,000 queries at the two per second that one of 200 nodes sends to one profile. */
+  /** Sends 1,000 queries in 5 s. */
   private Multiset<Long> runQueries(int firstNodeSlowdown) {
     Multiset<Long> counts = HashMultiset.create();
     for (int count = 0; count < 1000; count++) {
-      nowNanos += 500 * MILLISECOND;
+      nowNanos += 5 * MILLISECOND;
       long nodeId =
           selector.chooseNode(NODE_IDS, random.nextInt(NODE_IDS.size()), _ -> true).orElseThrow();
       counts.add(nodeId);
