@@ -320,7 +320,9 @@ public final class LogSubscription {
     }
     Collections.rotate(voters, Long.hashCode(self.nodeId()));
     // A range has one replica per zone, so this also makes its replicas depend on different voters.
-    voters.sort(Comparator.comparing(voter -> !isInOwnZone(voter, cluster)));
+    voters.sort(
+        Comparator.comparing((Peer voter) -> leaderTracker.getPeerHealth().isSlow(voter.nodeId()))
+            .thenComparing(voter -> !isInOwnZone(voter, cluster)));
     if (leader != null) {
       // The leader has each entry earlier, but cannot serve all nodes of a large cluster, nor many
       // relays while commits are frequent.
