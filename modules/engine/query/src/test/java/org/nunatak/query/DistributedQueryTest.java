@@ -355,7 +355,13 @@ class DistributedQueryTest {
             });
       }
       large.getEngine().getCoordinator().setMode(DistributionMode.ALWAYS);
-      large.selectRows("SELECT ?o (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?o", QueryDataset.STORED);
+      // A task may not start at all if another node finishes its piece first.
+      Deadline deadline = new Deadline(EngineCluster.TIMEOUT);
+      while (taskNodeIds.size() < 8) {
+        deadline.checkActive();
+        large.selectRows(
+            "SELECT ?o (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?o", QueryDataset.STORED);
+      }
 
       Peer leader = large.getNodes().getGateway(8).getLeaderTracker().getLeader();
       assertThat(taskNodeIds).hasSize(8).doesNotContain(leader.nodeId());

@@ -32,9 +32,7 @@ import org.nunatak.protocol.PeerHealth;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.exchange.BlockBuffer;
 import org.nunatak.query.execution.Execution;
-import org.nunatak.query.execution.Step;
 import org.nunatak.query.stage.ClusterShape;
-import org.nunatak.query.stage.Fragment;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.Deadline;
@@ -55,11 +53,8 @@ final class FragmentRunner {
   /** In a larger cluster the log leader neither runs nor coordinates tasks. */
   static final int MAX_NODE_COUNT_WITH_LEADER = 8;
 
-  /** Delegated fragments go to few nodes, because each learns sizes and speeds for itself. */
+  /** Delegated fragments go to few nodes, because each learns sizes for itself. */
   private static final int DELEGATE_COUNT = 4;
-
-  /** A fragment for fewer nodes gets random ones, so that concurrent runs of it spread out. */
-  private static final int MIN_FIXED_NODE_COUNT = 12;
 
   /** The gathered rows of a fragment. */
   record Result(FragmentReport report, BlockBuffer rows) {}
@@ -69,7 +64,7 @@ final class FragmentRunner {
   private final ScanSamples samples;
 
   private final NodeDirectory directory;
-  private final NodeWeights weights = new NodeWeights(System::nanoTime);
+
   private final LongAdder failedAttemptCount = new LongAdder();
   private final Multiset<StageAdaptation> adaptationCounts = ConcurrentHashMultiset.create();
 
@@ -202,18 +197,13 @@ final class FragmentRunner {
             : new AdaptivePlan(
                 plan.getPlanner(),
                 pipelineIndex,
-                createPlacer(
-                    plan.shape(),
-                    plan.getPlanner().getFragment(pipelineIndex),
-                    nodes,
-                    workers,
-                    execution),
+                createPlacer(plan.shape(), nodes, workers, execution),
                 () -> adaptationCounts.add(StageAdaptation.REPLANNING)),
         session,
         execution,
         memory,
         PageFetcher.choosePageWordCount(gateway),
-        runs -> acceptStages(runs, context, nodes));
+        runs -> acceptStages(runs, context));
   }
 
   /** Read copies keep few snapshots, so their refusal of an old one is no fault. */
@@ -283,26 +273,27 @@ final class FragmentRunner {
   }
 
   /** The last nodes to join are the least likely to be log voters. */
-  private static Peer selectDelegate(StagedPlan plan, List<Peer> workers) {
-    int candidateCount = Math.min(DELEGATE_COUNT, workers.size());
-    return workers
-        .reversed()
-        .get(Math.floorMod(Arrays.hashCode(plan.description()), candidateCount));
+  private Peer selectDelegate(StagedPlan plan, List<Peer> workers) {
+    List<Peer> fastWorkers = workers.stream().filter(node -> !isSlow(node)).toList();
+    List<Peer> candidates = (fastWorkers.isEmpty() ? workers : fastWorkers).reversed();
+    return candidates.get(
+        Math.floorMod(
+            Arrays.hashCode(plan.description()), Math.min(DELEGATE_COUNT, candidates.size())));
+  }
+
+  private boolean isSlow(Peer node) {
+    return gateway.getPeerMonitor().getHealth().isSlow(node.nodeId());
   }
 
   private StagePlacer createPlacer(
-      ClusterShape shape,
-      Fragment fragment,
-      List<Peer> nodes,
-      List<Peer> workers,
-      Execution execution) {
+      ClusterShape shape, List<Peer> nodes, List<Peer> workers, Execution execution) {
     Map<Long, Integer> indexesByNodeId = new HashMap<>();
     nodes.forEach(node -> indexesByNodeId.put(node.nodeId(), indexesByNodeId.size()));
     // All stages start at one node, so that a small query opens few sessions.
     List<Integer> rotated =
         new ArrayList<>(
             Lists.transform(workers, node -> requireNonNull(indexesByNodeId.get(node.nodeId()))));
-    Collections.rotate(rotated, chooseRotation(shape, fragment));
+    Collections.rotate(rotated, ThreadLocalRandom.current().nextInt());
     BitSet selected = new BitSet();
     rotated.stream()
         .limit(shape.isFullyReplicated() ? MAX_SLICE_NODE_COUNT : workers.size())
@@ -312,7 +303,7 @@ final class FragmentRunner {
         nodeWeights,
         index ->
             selected.get(index)
-                ? weights.getWeight(nodes.get(index).nodeId())
+                ? gateway.getPeerMonitor().getHealth().getSpeed(nodes.get(index).nodeId())
                 : isExcluded(nodes.get(index)) || !isReserved(nodes.get(index))
                     ? 0
                     : NodeSelector.RESERVED_WEIGHT);
@@ -327,27 +318,17 @@ final class FragmentRunner {
         samples);
   }
 
-  /** A large fragment gets the same nodes in each run, whose page caches then hold its slices. */
-  private static int chooseRotation(ClusterShape shape, Fragment fragment) {
-    if (!shape.isFullyReplicated()
-        || fragment.stages().getFirst().estimate().hashNodeCount() < MIN_FIXED_NODE_COUNT) {
-      return ThreadLocalRandom.current().nextInt();
-    }
-    List<Step> steps = fragment.stages().getLast().listSteps();
-    return Lists.transform(steps, step -> step.describeStep(Integer::toString)).hashCode();
-  }
-
   /**
    * The rows hold term IDs of commits that this node may not have applied. If the cluster loses
    * those commits, it mints the IDs again for other terms. See journal/lineage.md.
    */
-  private void acceptStages(List<StageRun> runs, SessionContext context, List<Peer> nodes) {
+  private void acceptStages(List<StageRun> runs, SessionContext context) {
     LeaderTracker tracker = gateway.getLeaderTracker();
     tracker.checkSharedHistory(context.senderPoint());
     for (StageRun run : runs) {
       run.streamResults()
           .forEach(result -> result.sourcePoints().forEach(tracker::observeSourcePoint));
-      weights.recordStage(run.getTasks(), nodes);
+
       adaptationCounts.addAll(run.listAdaptations());
     }
   }

@@ -11,23 +11,31 @@ import org.nunatak.query.execution.Profile;
 import org.nunatak.query.execution.ServiceCallLog;
 import org.nunatak.query.execution.SharedValues;
 import org.nunatak.query.schedule.RunningQuery;
+import org.nunatak.query.stage.Stage;
 import org.nunatak.query.table.QueryMemory;
 
 /**
- * What the tasks of one stage share on a node: their terms, and the hash tables that are the same
- * for all pieces. So a further piece neither pulls nor builds a broadcast table again. Thread-safe.
+ * What the tasks of one stage share on a node: its steps, their terms, and the hash tables that are
+ * the same for all pieces. So a further piece neither pulls nor builds a broadcast table again.
+ * Thread-safe.
  */
 final class SharedStage {
   private final QueryMemory memory;
   private final SharedValues values = new SharedValues();
   private final Supplier<Bindings> bindings;
+
+  /** Each derivation has new steps, which would not find the tables of the others. */
+  private final Supplier<Stage> stage;
+
   private final List<PageFetcher> fetchers = new CopyOnWriteArrayList<>();
 
   /** The session is the first user. */
   private final AtomicInteger userCount = new AtomicInteger(1);
 
-  /** The first task calls {@code bindingsFactory}. */
-  SharedStage(QueryMemory memory, Supplier<Bindings> bindingsFactory) {
+  /** The first task calls the factories. */
+  SharedStage(
+      QueryMemory memory, Supplier<Bindings> bindingsFactory, Supplier<Stage> stageFactory) {
+    this.stage = Suppliers.memoize(stageFactory::get);
     this.memory = memory;
     this.bindings = Suppliers.memoize(bindingsFactory::get);
   }
@@ -46,6 +54,10 @@ final class SharedStage {
         new ServiceCallLog(memory),
         isProfiled ? new Profile() : null,
         values);
+  }
+
+  Stage getStage() {
+    return stage.get();
   }
 
   /** Records that a shared table reads from {@code fetcher}. */

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.query.algebra.Operands;
@@ -24,7 +26,7 @@ import org.nunatak.storage.key.Key;
  * nodes store a kind of subjects, nor whether a hash of a variable spreads its rows.
  */
 final class SlotSampler {
-  /** Each variable may take a round trip for its samples. */
+  /** Each variable may take a call to each replica group for its samples. */
   private static final int MAX_VARIABLE_COUNT = 8;
 
   /** A pattern with a smaller part of a node's statements is assumed to be on one replica group. */
@@ -59,7 +61,8 @@ final class SlotSampler {
   }
 
   private SlotStatistics sampleSlots() {
-    Map<Integer, Double> valueCounts = measureSlots(Pattern.Quad.OBJECT, SlotSampler::countValues);
+    Map<Integer, Double> valueCounts =
+        new HashMap<>(measureSlots(Pattern.Quad.OBJECT, SlotSampler::countValues));
     quads.stream()
         .map(quad -> quad.operands()[Pattern.Quad.PREDICATE])
         .filter(Operands::isVariable)
@@ -75,20 +78,21 @@ final class SlotSampler {
   private Map<Integer, Double> measureSlots(int position, ToDoubleFunction<List<Long>> measure) {
     double minRowCount = MIN_SAMPLED_NODE_SHARE * shape.statementCount() / shape.nodeCount();
     KeyHolders holders = new KeyHolders(rangeMap, Map.of(), null);
-    Map<Integer, Double> resultsBySlot = new HashMap<>();
-    findSmallestPatterns(position)
-        .forEach((slot, index) -> {
-          if (planned.plan().inputs().getRowCount(index) >= minRowCount
-              && resultsBySlot.size() < MAX_VARIABLE_COUNT) {
-            ScanKeys keys =
-                ScanSlicer.getSortedKeys(planned.bindings(), quads.get(index), position);
-            resultsBySlot.put(
-                slot,
-                measure.applyAsDouble(
-                    samples.getValues(planned.bindings().source(), holders, keys, position)));
-          }
-        });
-    return resultsBySlot;
+    return findSmallestPatterns(position).entrySet().stream()
+        .filter(pattern -> planned.plan().inputs().getRowCount(pattern.getValue()) >= minRowCount)
+        .limit(MAX_VARIABLE_COUNT)
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_VARIABLE_COUNT,
+                pattern -> {
+                  ScanKeys keys =
+                      ScanSlicer.getSortedKeys(
+                          planned.bindings(), quads.get(pattern.getValue()), position);
+                  List<Long> values =
+                      samples.getValues(planned.bindings().source(), holders, keys, position);
+                  return Map.entry(pattern.getKey(), measure.applyAsDouble(values));
+                }))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /**

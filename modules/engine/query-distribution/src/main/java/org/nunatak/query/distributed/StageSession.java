@@ -161,7 +161,13 @@ final class StageSession implements SessionTable.Session {
                     services.memoryFactory().apply(deadline),
                     () ->
                         openBindings(
-                            context, plan.shape().isFullyReplicated() && !context.isDelegated())));
+                            context, plan.shape().isFullyReplicated() && !context.isDelegated()),
+                    () ->
+                        request
+                            .fragment()
+                            .deriveFragment(plan.getPlanner())
+                            .stages()
+                            .get(request.stageIndex())));
     shared.addUser();
     return shared;
   }

@@ -86,8 +86,7 @@ final class StageTask {
 
   Outcome runStage(StagedPlan plan, SharedStage shared, RunningQuery query, QueryMemory memory) {
     Execution tableExecution = shared.createExecution(plan, query, request.context().isProfiled());
-    Stage stage =
-        request.fragment().deriveFragment(plan.getPlanner()).stages().get(request.stageIndex());
+    Stage stage = shared.getStage();
 
     if (stage.readsRemotely() && !tableExecution.getBindings().source().isLocal()) {
       query.markRemote();
@@ -109,17 +108,14 @@ final class StageTask {
             request.outputRouting(),
             stage.rowLimit());
     try {
+      Worker worker = new Worker(execution);
       PipelineRun.runPipeline(
-          producer,
-          execution.createUnitBatch(),
-          new Worker(execution),
-          stage.rowLimit(),
-          output::createWriter);
+          producer, execution.createUnitBatch(), worker, stage.rowLimit(), output::createWriter);
+      output.flushWriters(worker);
     } catch (StoreException failure) {
       output.close();
       return findLostSource(Iterables.concat(fetchers, shared.getFetchers()), failure);
     }
-    output.flushWriters();
     return new Outcome.Rows(output.getBuffer(), listStepTotals(stage, execution.getProfile()));
   }
 

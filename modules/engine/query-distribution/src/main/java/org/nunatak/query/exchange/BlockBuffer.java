@@ -12,12 +12,15 @@ import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.memory.MemoryAccount;
 
 /**
- * Blocks that wait for their receivers. They count as query memory, and spill to one file however
- * many destinations they have. Thread-safe.
+ * Blocks that wait for their receivers. They count as query memory, and are stored in chunks that
+ * spill one by one, however many destinations they have. Thread-safe; appends precede all reads.
  */
 public final class BlockBuffer implements AutoCloseable {
   /** A page ends with the block that reaches this size, 1 MiB. */
   public static final int PAGE_WORD_COUNT = 1 << 17;
+
+  /** 8 MiB. Smaller buffers double with each chunk. */
+  private static final long MAX_CHUNK_WORD_COUNT = 1 << 20;
 
   private static final int BLOCKS_PER_RESERVATION = 256;
 
@@ -26,7 +29,7 @@ public final class BlockBuffer implements AutoCloseable {
 
   /** The blocks for one destination. */
   private static final class BlockIndex {
-    /** The position of each block in the store. */
+    /** The chunk of each block in the high 32 bits, and its position there in the low ones. */
     final LongArrayList positions = new LongArrayList();
 
     /** The words of the destination before each block. */
@@ -36,14 +39,16 @@ public final class BlockBuffer implements AutoCloseable {
     long rowCount;
   }
 
-  private final LongStore words;
+  private final QueryMemory memory;
+  private final List<LongStore> chunks = new ArrayList<>();
   private final MemoryAccount indexAccount;
   private final List<BlockIndex> indexesByDestination = new ArrayList<>();
   private long wordCount;
+  private int lastChunkWordCount;
   private long blockCount;
 
   public BlockBuffer(QueryMemory memory) {
-    words = new LongStore(memory, 0);
+    this.memory = memory;
     indexAccount = memory.getResidentAccount();
   }
 
@@ -70,15 +75,30 @@ public final class BlockBuffer implements AutoCloseable {
   }
 
   /** Appends the blocks in {@code page[0..length)}, each for the destination in its header. */
-  public synchronized void appendBlocks(long[] page, int length) {
-    words.ensureCapacity(wordCount + length);
-    for (int i = 0; i < length; i++) {
-      words.setValue(wordCount + i, page[i]);
+  public void appendBlocks(long[] page, int length) {
+    LongStore chunk;
+    int start;
+    synchronized (this) {
+      chunk = reserveChunk(length);
+      start = lastChunkWordCount;
+      lastChunkWordCount += length;
+      wordCount += length;
+      for (int block = 0; block < length; block += BlockCodec.getWordCount(page[block])) {
+        indexBlock(page[block], (chunks.size() - 1L) << Integer.SIZE | (start + block));
+      }
     }
-    for (int block = 0; block < length; block += BlockCodec.getWordCount(page[block])) {
-      indexBlock(page[block], wordCount + block);
+    chunk.setValues(start, page, length);
+  }
+
+  /** Returns the last chunk, which then has room for {@code length} more words. */
+  private LongStore reserveChunk(int length) {
+    if (chunks.isEmpty() || (long) lastChunkWordCount + length > chunks.getLast().getCapacity()) {
+      chunks.add(
+          LongStore.createUninitialized(
+              memory, Math.max(length, Math.min(wordCount, MAX_CHUNK_WORD_COUNT))));
+      lastChunkWordCount = 0;
     }
-    wordCount += length;
+    return chunks.getLast();
   }
 
   private void indexBlock(long header, long position) {
@@ -139,10 +159,9 @@ public final class BlockBuffer implements AutoCloseable {
     long[] page = new long[(int) (endOffset - offset)];
     for (int block = firstBlock, length = 0; block < endBlock; block++) {
       long position = index.positions.getLong(block);
-      int blockWordCount = BlockCodec.getWordCount(words.getValue(position));
-      for (int i = 0; i < blockWordCount; i++) {
-        page[length + i] = words.getValue(position + i);
-      }
+      LongStore chunk = chunks.get((int) (position >>> Integer.SIZE));
+      int start = (int) position;
+ int blockWordCount = BlockCodec.getWordCount(chunk.getValue(start)); chunk.getValues(start, page, length, blockWordCount);
       length += blockWordCount;
     }
     return page;
@@ -171,7 +190,8 @@ public final class BlockBuffer implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    words.close();
+    chunks.forEach(LongStore::close);
+    chunks.clear();
     if (blockCount >= BLOCKS_PER_RESERVATION) {
       indexAccount.releaseBytes(
           (blockCount - blockCount % BLOCKS_PER_RESERVATION) * INDEX_BYTES_PER_BLOCK);

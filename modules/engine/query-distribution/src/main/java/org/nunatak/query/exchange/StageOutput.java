@@ -2,10 +2,12 @@ package org.nunatak.query.exchange;
 
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.query.execution.Operator;
+import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.SerialOperator;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.table.Batch;
@@ -61,12 +63,17 @@ public final class StageOutput implements AutoCloseable {
   }
 
   /** Writes the rows that the terminals hold, after their threads have finished. */
-  public void flushWriters() {
-    for (Writer writer = writers.poll(); writer != null; writer = writers.poll()) {
-      for (int destination = 0; destination < destinationCount; destination++) {
-        writer.flushRows(destination);
-      }
-    }
+  public void flushWriters(Worker worker) {
+    List<Writer> finished = List.copyOf(writers);
+    writers.clear();
+    PipelineRun.runTasks(
+        worker,
+        finished.size(),
+        (index, _) -> {
+          for (int destination = 0; destination < destinationCount; destination++) {
+            finished.get(index).flushRows(destination);
+          }
+        });
   }
 
   @Override
@@ -78,9 +85,16 @@ public final class StageOutput implements AutoCloseable {
     private final Worker worker;
     private final BlockCodec codec;
     private final BlockSorter sorter = new BlockSorter();
-    private final long[][][] pendingColumns = new long[destinationCount][format.slots().length][];
+
+    /** The buffered values by column and destination. */
+    private final long[][][] pendingValues = new long[format.slots().length][destinationCount][];
+
     private final int[] pendingCounts = new int[destinationCount];
     private final int[] batchCounts = new int[destinationCount];
+
+    /** The destinations of the current batch, which may be far fewer than all. */
+    private final int[] usedDestinations = new int[destinationCount + 1];
+
     private int[] destinations = Buffers.NO_INTS;
     private int[] positions = Buffers.NO_INTS;
     private long columnBytes;
@@ -105,22 +119,26 @@ public final class StageOutput implements AutoCloseable {
       if (exchange instanceof Exchange.ByGrid byGrid) {
         routing.subdivideDestinations(batch.getColumn(byGrid.secondSlot()), rowCount, destinations);
       }
-      Arrays.fill(batchCounts, 0);
+      int usedCount = 0;
       for (int row = 0; row < rowCount; row++) {
-        positions[row] = batchCounts[destinations[row]]++;
+        usedDestinations[usedCount] = destinations[row];
+        usedCount += (batchCounts[destinations[row]]++ - 1) >>> 31;
       }
-      reserveRows();
+      reserveRows(usedCount);
+      for (int row = 0; row < rowCount; row++) {
+        positions[row] = pendingCounts[destinations[row]]++;
+      }
       int[] slots = format.slots();
       for (int column = 0; column < slots.length; column++) {
         long[] ids = batch.getColumn(slots[column]);
+        long[][] values = pendingValues[column];
         for (int row = 0; row < rowCount; row++) {
-          int destination = destinations[row];
-          pendingColumns[destination][column][pendingCounts[destination] + positions[row]] =
-              ids[row];
+          values[destinations[row]][positions[row]] = ids[row];
         }
       }
-      for (int destination = 0; destination < batchCounts.length; destination++) {
-        pendingCounts[destination] += batchCounts[destination];
+      for (int index = 0; index < usedCount; index++) {
+        int destination = usedDestinations[index];
+        batchCounts[destination] = 0;
         if (pendingCounts[destination] >= blockRowCount) {
           flushRows(destination);
         }
@@ -138,20 +156,20 @@ public final class StageOutput implements AutoCloseable {
           : ShardKeys.computeStoredKeys(ids, batch.getRowCount());
     }
 
-    private void reserveRows() {
-      for (int destination = 0; destination < batchCounts.length; destination++) {
+    private void reserveRows(int usedCount) {
+      for (int index = 0; index < usedCount; index++) {
+        int destination = usedDestinations[index];
         if (pendingCounts[destination] + batchCounts[destination] > Batch.MAX_ROW_COUNT) {
           flushRows(destination);
         }
-        long[][] columns = pendingColumns[destination];
-        for (int column = 0; batchCounts[destination] > 0 && column < columns.length; column++) {
-          long[] oldValues = columns[column];
-          columns[column] =
+        for (long[][] values : pendingValues) {
+          long[] oldValues = values[destination];
+          values[destination] =
               Buffers.ensureLength(
                   oldValues, pendingCounts[destination] + batchCounts[destination]);
           columnBytes +=
               (long) Long.BYTES
-                  * (columns[column].length - (oldValues == null ? 0 : oldValues.length));
+                  * (values[destination].length - (oldValues == null ? 0 : oldValues.length));
         }
       }
       reserveBuffers();
@@ -171,11 +189,13 @@ public final class StageOutput implements AutoCloseable {
 
     void flushRows(int destination) {
       if (pendingCounts[destination] > 0) {
+        long[][] columns = new long[pendingValues.length][];
+        Arrays.setAll(columns, column -> pendingValues[column][destination]);
         int keyColumn = Ints.indexOf(format.slots(), exchange.slot());
         if (keyColumn >= 0) {
-          sorter.sortRows(pendingColumns[destination], keyColumn, pendingCounts[destination]);
+          sorter.sortRows(columns, keyColumn, pendingCounts[destination]);
         }
-        writeRows(destination, pendingColumns[destination], pendingCounts[destination]);
+        writeRows(destination, columns, pendingCounts[destination]);
         pendingCounts[destination] = 0;
       }
     }

@@ -87,7 +87,8 @@ record JoinCosts(
   /** The heap of a row, times the four tables that one task should have room for. */
   private static final double WHOLE_TABLE_BYTES_PER_ROW = 4 * 64;
 
-  static final double SPILL_FACTOR = 8;
+  /** Building a table in spill files took 1,000 ns per row. */
+  static final double SPILL_FACTOR = 30;
 
   /** The rows on the two sides of a join, and its matches. */
   record Sizes(double inputRowCount, double tableRowCount, double outputRowCount) {}
@@ -316,6 +317,11 @@ record JoinCosts(
   double countJoinNodes(Sizes sizes, int slot) {
     return statistics.getValueCount(slot)
         * Math.max(1, sizes.inputRowCount / Math.max(1, sizes.tableRowCount));
+  }
+
+  /** Returns whether one value of {@code slot} has more than twice a node's share of the rows. */
+  boolean hasFrequentValue(int slot) {
+    return 2 * statistics.getValueCount(slot) < shape.nodeCount();
   }
 
   /** The table is divided as the input is. */

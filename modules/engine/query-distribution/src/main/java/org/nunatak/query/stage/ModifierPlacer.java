@@ -1,5 +1,6 @@
 package org.nunatak.query.stage;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.exchange.Exchange;
@@ -96,7 +97,7 @@ final class ModifierPlacer {
           hasManyKeys()
               || (partial == null
                   && hasAtLeast(builder.getRowCount(), MIN_HASHED_PARTIAL_ROW_COUNT));
-      if (partial != null && (!isRoutedByKey || reducesRows())) {
+      if (partial != null && (!isRoutedByKey || reducesRows(group.getKeySlots()))) {
         hasPartialGroups = true;
         if (group.hasDistinctCalls()) {
           builder.requireWholeKeys();
@@ -188,7 +189,9 @@ final class ModifierPlacer {
   private boolean startDistinct(DistinctStep distinct) {
     if (!builder.choosesPartitioning(distinct.getKeySlots())) {
       boolean isDivided = hasManyKeys();
-      if (!isDivided || !builder.canRouteByAny(distinct.getKeySlots()) || reducesRows()) {
+      if (!isDivided
+          || !builder.canRouteByAny(distinct.getKeySlots())
+          || reducesRows(distinct.getKeySlots())) {
         builder.addModifier(
             distinct,
             GroupPhase.PARTIAL,
@@ -233,13 +236,15 @@ final class ModifierPlacer {
 
   /**
    * A row costs more in a large hash table than in an exchange. But estimates of keys are often far
-   * too high, and a few keys without a partial phase would send all rows to a few nodes.
+   * too high, and a few keys or a frequent one without a partial phase would send all rows to a few
+   * nodes.
    */
-  private boolean reducesRows() {
+  private boolean reducesRows(int[] keySlots) {
     return choices.chooseByRule(
         shape.isForced()
             || keyCount >= builder.getRowCount()
-            || estimatePartialRowCount() < builder.getRowCount());
+            || estimatePartialRowCount() < builder.getRowCount()
+            || Arrays.stream(keySlots).allMatch(costs::hasFrequentValue));
   }
 
   /** Returns whether the keys should be merged on several nodes. */

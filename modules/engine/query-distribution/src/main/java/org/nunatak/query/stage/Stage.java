@@ -11,6 +11,7 @@ import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.DecodedColumn;
 import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.HashJoinStep;
 import org.nunatak.query.operator.LookupStep;
@@ -101,7 +102,16 @@ public record Stage(
         .anyMatch(step ->
             step instanceof LookupStep lookup
                 ? lookup.hasKeys() && !ownerLookups.contains(step)
-                : step instanceof FilterStep filter && filter.decodesTerms());
+                : step instanceof FilterStep filter
+                    && filter.decodesTerms()
+                    && !hasLocalTerms(filter));
+  }
+
+  private boolean hasLocalTerms(FilterStep filter) {
+    DecodedColumn column = filter.findDecodedColumn();
+    return column != null
+        && partitioning instanceof Exchange.ByTerm byTerm
+        && byTerm.slot() == column.slot();
   }
 
   /** Returns whether a task that runs again on the same input returns the same rows. */

@@ -317,9 +317,7 @@ final class StageBuilder {
   boolean choosesPartitioning(int[] slots) {
     return isPartitionedBy(slots)
         && (isUndivided()
-            || choices.chooseByRule(
-                2 * costs.statistics().getValueCount(requireNonNull(partitioning).slot())
-                    >= costs.shape().nodeCount()));
+            || choices.chooseByRule(!costs.hasFrequentValue(requireNonNull(partitioning).slot())));
   }
 
   void addStep(Step step) {
@@ -534,6 +532,8 @@ final class StageBuilder {
 
   private void endStage(Exchange exchange, long rowLimit, double copyCount) {
     double valueCount = (outputStep == null ? rowCount : getSentRowCount()) * outputSlots.length;
+    // Further copies are read from the stored output, which is no work of a task.
+    Work taskWork = work.addWork(JoinCosts.estimateSending(valueCount, 1));
     addWork(JoinCosts.estimateSending(valueCount, copyCount));
     double nodeCount = countStageNodes();
     operations.add(List.of(exchange, rowLimit));
@@ -563,7 +563,9 @@ final class StageBuilder {
             needsWholeKeys,
             key,
             estimateStage(
-                nodeCount, exchange instanceof Exchange.Local ? 0 : valueCount * copyCount)));
+                taskWork,
+                nodeCount,
+                exchange instanceof Exchange.Local ? 0 : valueCount * copyCount)));
     operations.clear();
     operations.add(key);
     work = JoinCosts.estimateReceiving(exchange, valueCount);
@@ -596,7 +598,7 @@ final class StageBuilder {
         : costs.countNodes(this);
   }
 
-  /** All stages on slices use the nodes of the fragment, whose page caches then hold their keys. */
+  /** All stages on slices use the nodes of the fragment, which then need no further session. */
   private double countHashNodes() {
     if (costs.shape().isForced() || hasUnexplainedOverrun()) {
       return costs.shape().nodeCount();
@@ -607,7 +609,7 @@ final class StageBuilder {
     return costs.shape().isFullyReplicated() && correction <= 1 ? costs.hashNodeCount() : nodeCount;
   }
 
-  private StageEstimate estimateStage(double nodeCount, double sentValueCount) {
+  private StageEstimate estimateStage(Work taskWork, double nodeCount, double sentValueCount) {
     boolean startsBySubject = source == null && partitioning != null;
     double taskCount = startsBySubject ? costs.countSubjectScanTasks(nodeCount) : nodeCount;
     boolean isUnknown = costs.shape().isForced() || hasUnexplainedOverrun();
@@ -618,7 +620,7 @@ final class StageBuilder {
             costs.countPiecesForMemory(heldRowCount),
             isUnknown
                 ? UNKNOWN_PIECES_PER_NODE * costs.shape().nodeCount()
-                : JoinCosts.countPieces(work, nodeCount, pieceNanos, pulledInputs)),
+                : JoinCosts.countPieces(taskWork, nodeCount, pieceNanos, pulledInputs)),
         costs.estimateStage(work, nodeCount, taskCount, pulledInputs)
             + costs.estimateTraffic(sentValueCount),
         outputStep,

@@ -69,6 +69,29 @@ public final class LongStore implements AutoCloseable {
   }
 
   /**
+   * Copies {@code count} values from {@code start} on to {@code target}, from {@code offset} on.
+   */
+  public void getValues(long start, long[] target, int offset, int count) {
+    if (file == null) {
+      System.arraycopy(array, (int) start, target, offset, count);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      target[offset + i] = file.getWord(start + i);
+    }
+  }
+
+  /** Copies {@code source[0..count)} to the indexes from {@code start} on. */
+  public void setValues(long start, long[] source, int count) {
+    if (file == null) {
+      System.arraycopy(source, 0, array, (int) start, count);
+    } else {
+      memory.checkDeadline();
+      file.setWords(start, source, count);
+    }
+  }
+
+  /**
    * Copies {@code count} values from {@code start} on, each {@code stride} after the last, to
    * {@code target}.
    */

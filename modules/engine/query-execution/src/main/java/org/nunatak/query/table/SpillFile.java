@@ -137,6 +137,25 @@ final class SpillFile implements TermMemory.Block {
     }
   }
 
+  /**
+   * Stores {@code source[0..count)} from {@code start} on, with one lock and version per sector.
+   */
+  void setWords(long start, long[] source, int count) {
+    for (int offset = 0; offset < count; ) {
+      int sector = (int) ((start + offset) / WORDS_PER_SECTOR);
+      int end = (int) Math.min(count, (sector + 1L) * WORDS_PER_SECTOR - start);
+      synchronized (sectorLocks[sector % LOCK_COUNT]) {
+        if (versionsBySector[sector] == UNWRITTEN_VERSION) {
+          initializeSector(sector);
+        }
+        for (; offset < end; offset++) {
+          storeWord(start + offset, source[offset]);
+        }
+        incrementVersion(sector);
+      }
+    }
+  }
+
   @Override
   public void readBytes(long wordIndex, byte[] target, int length) {
     for (int offset = 0; offset < length; offset += Long.BYTES) {
