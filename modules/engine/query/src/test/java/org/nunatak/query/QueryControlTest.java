@@ -121,10 +121,21 @@ class QueryControlTest {
                 cluster.startRequest(Duration.ofMillis(200)),
                 QueryDataset.STORED,
                 List.of(),
-                request -> cluster.getEngine().analyzeQuery(query, request)))
+                request -> {
+                  cluster.getEngine().executeQuery(query, request, (_, _) -> true);
+                  return true;
+                }))
         .isInstanceOfSatisfying(
             StoreException.class,
             e -> assertThat(e.getCode()).isEqualTo(StoreException.Code.TIMEOUT));
+    assertThat(
+            cluster.<String>runRequest(
+                cluster.startRequest(Duration.ofSeconds(1)),
+                QueryDataset.STORED,
+                List.of(),
+                request -> cluster.getEngine().analyzeQuery(query, request)))
+        .startsWith("Incomplete: ")
+        .containsPattern("Scan .*, rows [1-9]");
   }
 
   @Test

@@ -40,6 +40,11 @@ final class StageTasks {
   /** A task is late after this multiple of the usual time, and {@link #MIN_DELAY_NANOS}. */
   private static final double LATE_FACTOR = 1.25;
 
+  /**
+   * A node that is idle in this stage may have work of other queries, so few pieces are repeated.
+   */
+  private static final int PIECES_PER_REPEAT = 6;
+
   /** A few round trips, which is what a further node costs. */
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -131,6 +136,7 @@ final class StageTasks {
   private final BitSet lateNodes = new BitSet();
 
   private int taskCount;
+  private int repeatCount;
   private int openPieceCount;
   private long elapsedNanos;
 
@@ -229,14 +235,19 @@ final class StageTasks {
             .filter(this::isIdle)
             .boxed()
             .max(Comparator.comparingInt(finishedTaskCounts::count))
-            .ifPresent(node -> tasks.add(startTask(state, node, nowNanos)));
+            .ifPresent(node -> {
+              repeatCount++;
+              tasks.add(startTask(state, node, nowNanos));
+            });
       }
     }
   }
 
   /** Only pieces on the same nodes have similar sizes, and most others may be empty. */
   private boolean isLate(PieceState state, long runningNanos) {
-    if (forcesRepeats || 2 * openPieceCount > pieces.size()) {
+    if (forcesRepeats
+        || 2 * openPieceCount > pieces.size()
+        || repeatCount * PIECES_PER_REPEAT >= pieces.size()) {
       return forcesRepeats;
     }
     TaskTimes queueTimes = state.queue.times;

@@ -161,7 +161,8 @@ public final class BlockBuffer implements AutoCloseable {
       long position = index.positions.getLong(block);
       LongStore chunk = chunks.get((int) (position >>> Integer.SIZE));
       int start = (int) position;
- int blockWordCount = BlockCodec.getWordCount(chunk.getValue(start)); chunk.getValues(start, page, length, blockWordCount);
+      int blockWordCount = BlockCodec.getWordCount(chunk.getValue(start));
+      chunk.getValues(start, page, length, blockWordCount);
       length += blockWordCount;
     }
     return page;

@@ -86,6 +86,16 @@ class StageTasksTest {
   }
 
   @Test
+  void atMostASixthOfThePiecesIsRepeated() {
+    StageTasks tasks = createStage(12, 0xFFF, 0xFFF);
+    finishFirstTasks(tasks, 7);
+
+    assertThat(tasks.createTasks(9000 * MILLISECOND))
+        .extracting(Task::pieceIndex)
+        .containsExactly(7, 8);
+  }
+
+  @Test
   void aPieceSurvivesOneFailure() {
     StageTasks tasks = createStage(8, 255, 255);
     Task failed = finishFirstTasks(tasks, 1).getLast();
