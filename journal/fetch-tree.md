@@ -14,7 +14,7 @@ only a step's sole replica could forward, an unknown constant took a round of it
 | Roots | Every constant subject and VALUES list. For the parts that these do not reach, one constant object: a resource before a literal, and a class only in a union |
 | Groups | A tree enters OPTIONAL and EXISTS but does not leave them, never crosses from one branch of a union to another, and ends at a subquery's LIMIT |
 | Filters | A node's branches are followed only if it has the required predicates, constants and ranges of inline values |
-| Width | Tasks divide a limit of messages per level. A task that would exceed its share is left to the coordinator, which merges the keys of all replicas and starts the subtree again |
+| Width | The replicas of a level forward only if they are at most two. Otherwise they return their next tasks, which the coordinator merges and sends for all branches at once |
 | Constants | The lexicon's replica returns the ID and forwards the tree |
 | The coordinator's own keys | It gets their task like any replica, so their subtree does not wait for the join order |
 | Hedges | The coordinator's tasks are ordinary hedged calls. An announcement repeats a forwarded task with its subtree, and the coordinator calls another replica with it if the reply is late or a refusal |

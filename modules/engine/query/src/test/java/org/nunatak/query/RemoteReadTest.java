@@ -201,7 +201,7 @@ class RemoteReadTest {
         "3 | SELECT * { ?a :next :item%d . ?a :parent ?b OPTIONAL { ?c :next ?b } OPTIONAL { ?d :parent ?b } }",
         "2 | SELECT * { :item%d ?p ?a . ?a :next ?b }",
         "2 | SELECT * { ?a ?p :item%d . ?a :next ?b }",
-        "3 | SELECT * { VALUES ?a { :item%d :item5000 } { ?a :parent ?b } UNION { ?b :next ?a } ?b :parent/:next ?c }"
+        "3 | SELECT * { VALUES ?a { :item%d } { ?a :parent ?b } UNION { ?b :next ?a } ?b :parent/:next ?c }"
       })
   void replicasForwardTheNextLookups(int depth, String template) {
     cluster.setCoordinator(cluster.findNodeWithFewestQueriedRanges());

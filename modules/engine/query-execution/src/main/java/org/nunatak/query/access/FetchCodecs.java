@@ -74,16 +74,16 @@ final class FetchCodecs {
       writeRequest(request.request());
     }
 
+    private void writeTask(Task task) {
+      writeTree(task.tree());
+      writeIds(task.nodes());
+      writeIds(task.visitedNodes());
+    }
+
     void writeRequest(Request request) {
-      writeList(
-          request.tasks(),
-          task -> {
-            writeTree(task.tree());
-            writeIds(task.nodes());
-            writeIds(task.visitedNodes());
-          });
+      writeList(request.tasks(), this::writeTask);
       output.writeByte(request.options().needsTerms() ? 1 : 0);
-      output.writeVarLong(request.options().messageLimit());
+      output.writeVarLong(request.options().replicaCount());
       output.writeVarLong(request.options().hopCount());
     }
 
@@ -103,6 +103,7 @@ final class FetchCodecs {
             output.writeSignedVarLong(announcement.replicaId());
             writeRequest(announcement.request());
           });
+      writeList(reply.deferredTasks(), this::writeTask);
       PageCodecs.writeAttachment(reply.terms(), output);
       output.writeVarLong(reply.arrivalHop());
     }
@@ -161,7 +162,7 @@ final class FetchCodecs {
 
     Request readRequest() {
       return new Request(
-          readList(() -> new Task(readTree(), readIds(), readIds())),
+          readList(this::readTask),
           new Options(input.readByte() != 0, (int) input.readVarLong(), (int) input.readVarLong()));
     }
 
@@ -171,8 +172,13 @@ final class FetchCodecs {
           readList(() ->
               new Announcement(
                   input.readSignedVarLong(), input.readSignedVarLong(), readRequest())),
+          readList(this::readTask),
           PageCodecs.readAttachment(input),
           (int) input.readVarLong());
+    }
+
+    private Task readTask() {
+      return new Task(readTree(), readIds(), readIds());
     }
 
     private FetchTree readTree() {

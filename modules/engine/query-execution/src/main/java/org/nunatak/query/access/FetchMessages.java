@@ -18,10 +18,10 @@ final class FetchMessages {
    * What a replica may do for a query.
    *
    * @param needsTerms whether the coordinator would have to ask other nodes for the terms of rows
-   * @param messageLimit the most messages that any later level of the tree may have
+   * @param replicaCount the estimated number of replicas that read the same level of the tree
    * @param hopCount the hops from the start of the query to the replica
    */
-  record Options(boolean needsTerms, int messageLimit, int hopCount) {}
+  record Options(boolean needsTerms, int replicaCount, int hopCount) {}
 
   /** The tasks of one replica. */
   record Request(List<Task> tasks, Options options) {}
@@ -51,11 +51,14 @@ final class FetchMessages {
   /**
    * What a replica has read and forwarded.
    *
+   * @param deferredTasks the next tasks, if the coordinator should merge them with those of other
+   *     replicas
    * @param arrivalHop the hops from the start of the query until this reply arrives
    */
   record Reply(
       List<Level> levels,
       List<Announcement> announcements,
+      List<Task> deferredTasks,
       RowTerms.Attachment terms,
       int arrivalHop) {}
 }

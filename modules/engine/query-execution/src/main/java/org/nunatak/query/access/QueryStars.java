@@ -1,5 +1,6 @@
 package org.nunatak.query.access;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +36,14 @@ import org.nunatak.term.TermBatch;
  * repeats each late fetch, with its subtrees, on another replica. Thread-safe.
  */
 final class QueryStars implements ForwardedReads.Mailbox<Reply> {
-  /**
-   * The messages of one level of a tree, beyond which the coordinator merges the keys. Twice as
-   * many save 3% of the rounds, for 8% more calls.
-   */
-  private static final int MESSAGE_LIMIT = 8;
 
   /** A query with more fetches is long, and their latency does not matter. */
   private static final int MAX_FETCH_COUNT = 256;
+
+  /**
+   * The trees that different replicas defer with equal keys are copies of one tree, or nearly so.
+   */
+  private record StarKey(IndexOrder order, List<Long> predicates, int branchCount) {}
 
   /** The request of one replica. */
   private static final class Fetch {
@@ -70,6 +72,7 @@ final class QueryStars implements ForwardedReads.Mailbox<Reply> {
   // Guarded by this.
   private final List<Fetch> fetches = new ArrayList<>();
   private final Map<Long, CompletableFuture<Boolean>> answersByTicket = new HashMap<>();
+  private final Map<StarKey, Task> deferredTasks = new LinkedHashMap<>();
   private int untracedCallCount;
   private @Nullable ReplyAddress address;
 
@@ -100,7 +103,7 @@ final class QueryStars implements ForwardedReads.Mailbox<Reply> {
   }
 
   private static Options createOptions(boolean needsTerms) {
-    return new Options(needsTerms, MESSAGE_LIMIT, RoundTrace.getCurrentHopCount());
+    return new Options(needsTerms, 1, RoundTrace.getCurrentHopCount());
   }
 
   private synchronized List<Task> selectNewTasks(List<Task> tasks) {
@@ -136,7 +139,7 @@ final class QueryStars implements ForwardedReads.Mailbox<Reply> {
     List<TaskRouter.Group> groups = router.groupTasks(request.tasks(), replyAddress);
     List<CompletableFuture<Void>> completions = new ArrayList<>(groups.size());
     for (TaskRouter.Group group : groups) {
-      Options options = router.divideOptions(request.options(), groups, group);
+      Options options = router.createOptions(request.options(), groups, group);
       CompletableFuture<Void> completion = new CompletableFuture<>();
       if (original == null) {
         addFetch(
@@ -197,10 +200,38 @@ final class QueryStars implements ForwardedReads.Mailbox<Reply> {
               });
       addFetch(fetch);
     }
+    reply.deferredTasks().forEach(this::deferTask);
     // The query may use a level at once, and must then find those that follow from it.
     for (Level level : reply.levels().reversed()) {
       cache.addLevel(level, reply.arrivalHop());
     }
+  }
+
+  private synchronized void deferTask(Task task) {
+    FetchTree tree = task.tree();
+    deferredTasks.merge(
+        new StarKey(tree.order(), Longs.asList(tree.star().predicates()), tree.branches().size()),
+        task,
+        (first, _) ->
+            new Task(
+                first.tree(),
+                Star.sortDistinct(Longs.concat(first.nodes(), task.nodes())),
+                Star.sortDistinct(Longs.concat(first.visitedNodes(), task.visitedNodes()))));
+  }
+
+  /**
+   * Removes and returns the deferred tasks that are not too wide, if one has the stars that the
+   * query needs now. Their level is then complete, so the other branches of that level share the
+   * round.
+   */
+  synchronized List<Task> takeDeferredTasks(IndexOrder order, long predicate) {
+    List<Task> tasks = new ArrayList<>();
+    if (deferredTasks.values().stream().anyMatch(task -> readsPredicate(task, order, predicate))) {
+      tasks.addAll(deferredTasks.values());
+      tasks.removeIf(task -> task.nodes().length > TreeRead.MAX_NODE_COUNT);
+      deferredTasks.clear();
+    }
+    return tasks;
   }
 
   /** Returns whether fetches have all stars of {@code predicate} of the sorted {@code nodes}. */

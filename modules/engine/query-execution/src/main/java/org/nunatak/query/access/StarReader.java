@@ -179,10 +179,15 @@ final class StarReader implements RowReader {
 
   /** Starts the trees of the sorted {@code nodes}, unless one plain read does the same. */
   private void startTrees(long[] nodes) {
+    long predicate = getPredicate(prefixIndex);
+    if (source.getStars().hasRequested(order, predicate, nodes)) {
+      return;
+    }
+    source.startFetch(source.getStars().takeDeferredTasks(order, predicate));
     // A lookup of a subject and an object needs few of that object's statements.
     if (nodes.length > TreeRead.MAX_NODE_COUNT
         || (order == IndexOrder.OSP && prefixes.length() > 1)
-        || source.getStars().hasRequested(order, getPredicate(prefixIndex), nodes)) {
+        || source.getStars().hasRequested(order, predicate, nodes)) {
       return;
     }
     FetchTree ownTree = FetchTree.of(order, star);

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.dictionary.RowTerms;
 import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.read.ReplyAddress;
@@ -24,6 +25,7 @@ import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.FetchMessages.Announcement;
+import org.nunatak.query.access.FetchMessages.Level;
 import org.nunatak.query.access.FetchMessages.Options;
 import org.nunatak.query.access.FetchMessages.Reply;
 import org.nunatak.query.access.FetchMessages.Request;
@@ -43,6 +45,12 @@ final class TaskRouter {
 
   private static final int FIRST_CLUSTER_VERSION = 6;
 
+  /**
+   * Messages of different replicas to one node cannot be merged. So the replicas of a wider level
+   * return their next tasks to the coordinator, which costs half a round.
+   */
+  private static final int MAX_FORWARDING_REPLICA_COUNT = 2;
+
   /** After this time the query reads the keys that it needs by itself, and reports any failure. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -51,11 +59,8 @@ final class TaskRouter {
    * last star.
    */
   record Group(Peer peer, List<Span> spans, List<Task> tasks) {
-    int countForwardingNodes() {
-      return tasks.stream()
-          .filter(task -> task.tree().hasSuccessors())
-          .mapToInt(task -> task.nodes().length)
-          .sum();
+    boolean hasTree(FetchTree tree) {
+      return tasks.stream().anyMatch(task -> task.tree().equals(tree));
     }
   }
 
@@ -115,37 +120,46 @@ final class TaskRouter {
   }
 
   /**
-   * Sends {@code tasks} for the coordinator at {@code address}, and omits the last ones as long as
-   * they need more messages than {@code options} permits. The coordinator merges the keys of those.
+   * Forwards {@code nextTasks} or defers them to the coordinator, and returns the reply that says
+   * so.
    */
-  List<Announcement> forwardTasks(List<Task> tasks, ReplyAddress address, Options options) {
-    List<Group> groups = List.of();
-    for (int taskCount = tasks.size(); taskCount > 0 && groups.isEmpty(); taskCount--) {
-      groups = groupTasks(tasks.subList(0, taskCount), address);
-      groups = groups.size() <= options.messageLimit() ? groups : List.of();
+  Reply finishReply(
+      List<Level> levels,
+      RowTerms.Attachment terms,
+      List<Task> nextTasks,
+      ReplyAddress address,
+      Options options) {
+    int arrivalHop = options.hopCount() + countHops(address.nodeId());
+    if (options.replicaCount() > MAX_FORWARDING_REPLICA_COUNT) {
+      return new Reply(levels, List.of(), nextTasks, terms, arrivalHop);
     }
+    List<Group> groups = nextTasks.isEmpty() ? List.of() : groupTasks(nextTasks, address);
     List<Announcement> announcements = new ArrayList<>(groups.size());
     for (Group group : groups) {
-      Request request = new Request(group.tasks, divideOptions(options, groups, group));
+      Request request = new Request(group.tasks, createOptions(options, groups, group));
       long ticket = forwardedReads.sendRead(group.peer, address, group.spans.getFirst(), request);
       announcements.add(new Announcement(ticket, group.peer.nodeId(), request));
     }
-    return announcements;
+    return new Reply(levels, announcements, List.of(), terms, arrivalHop);
   }
 
   /**
-   * Returns the options of {@code group}, which shares the messages of each level with the others.
+   * Returns the options of {@code group}, to which a node with {@code options} sends one of {@code
+   * groups}.
    */
-  Options divideOptions(Options options, List<Group> groups, Group group) {
-    int nodeCount = Math.max(1, groups.stream().mapToInt(Group::countForwardingNodes).sum());
-    int spareCount =
-        Math.max(
-            0,
-            options.messageLimit()
-                - (int) groups.stream().filter(other -> other.countForwardingNodes() > 0).count());
+  Options createOptions(Options options, List<Group> groups, Group group) {
+    int groupCount = 1;
+    for (Task task : group.tasks) {
+      if (task.tree().hasSuccessors()) {
+        groupCount =
+            Math.max(
+                groupCount,
+                (int) groups.stream().filter(other -> other.hasTree(task.tree())).count());
+      }
+    }
     return new Options(
         options.needsTerms(),
-        1 + spareCount * group.countForwardingNodes() / nodeCount,
+        options.replicaCount() * groupCount,
         options.hopCount() + countHops(group.peer.nodeId()));
   }
 

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.RowTerms;
 import org.nunatak.gateway.read.RangeReader;
@@ -16,7 +15,6 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TermShards;
-import org.nunatak.query.access.FetchMessages.Announcement;
 import org.nunatak.query.access.FetchMessages.Options;
 import org.nunatak.query.access.FetchMessages.Reply;
 import org.nunatak.query.access.FetchMessages.Request;
@@ -64,16 +62,19 @@ final class TermFetcher {
     List<Range> ranges =
         gateway.getClusterState().getRangeMap().findLexiconRanges(TermShards.listShards(terms));
     Options options = root.request().options();
-    Function<List<Span>, TermRequest> createRequest =
-        spans -> {
-          int messageLimit = Math.max(1, options.messageLimit() * spans.size() / ranges.size());
-          Options share = new Options(options.needsTerms(), messageLimit, options.hopCount());
-          return new TermRequest(
-              terms, new RootRequest(root.address(), new Request(root.request().tasks(), share)));
-        };
+    // Several nodes of one task are usually in different ranges.
+    int replicaCount =
+        root.request().tasks().stream()
+            .mapToInt(task -> Math.min(task.nodes().length, ranges.size()))
+            .max()
+            .orElse(1);
+    Options shared = new Options(options.needsTerms(), replicaCount, options.hopCount());
+    TermRequest request =
+        new TermRequest(
+            terms, new RootRequest(root.address(), new Request(root.request().tasks(), shared)));
     return termRead
         .read(
-            root.address().snapshot(), Lists.transform(ranges, Range::span), createRequest, timeout)
+            root.address().snapshot(), Lists.transform(ranges, Range::span), _ -> request, timeout)
         .thenApply(parts -> {
           long[] ids = new long[terms.getCount()];
           for (RangeReader.Part<TermReply> part : parts) {
@@ -111,10 +112,13 @@ final class TermFetcher {
     ReplyAddress address = request.root().address();
     Options options = request.root().request().options();
     int hopCount = options.hopCount() + router.countHops(address.nodeId());
-    List<Announcement> announcements =
-        router.forwardTasks(
-            tasks, address, new Options(options.needsTerms(), options.messageLimit(), hopCount));
     return new TermReply(
-        ids, new Reply(List.of(), announcements, RowTerms.Attachment.EMPTY, hopCount));
+        ids,
+        router.finishReply(
+            List.of(),
+            RowTerms.Attachment.EMPTY,
+            tasks,
+            address,
+            new Options(options.needsTerms(), options.replicaCount(), hopCount)));
   }
 }

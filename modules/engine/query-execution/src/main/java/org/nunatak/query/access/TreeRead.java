@@ -95,12 +95,8 @@ final class TreeRead {
                     : Buffers.NO_LONGS));
       }
     }
-    TaskRouter router = operations.taskRouter;
-    return new Reply(
-        levels,
-        router.forwardTasks(remoteTasks, address, options),
-        pages.buildAttachment(),
-        options.hopCount() + router.countHops(address.nodeId()));
+    return operations.taskRouter.finishReply(
+        levels, pages.buildAttachment(), remoteTasks, address, options);
   }
 
   private Frontier getFrontier(FetchTree tree) {
