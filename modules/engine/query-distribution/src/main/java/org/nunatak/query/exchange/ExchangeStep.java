@@ -1,6 +1,7 @@
 package org.nunatak.query.exchange;
 
 import com.google.common.primitives.Ints;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.nunatak.query.execution.Demand;
@@ -58,6 +59,22 @@ public final class ExchangeStep extends Step {
     execution.getSharedValues().getValue(this, StageInput.class, inputFactory);
   }
 
+  private StageInput getInput(Execution execution) {
+    return execution
+        .getSharedValues()
+        .getValue(
+            this,
+            StageInput.class,
+            () -> {
+              throw new IllegalStateException("the input of an exchange was not set");
+            });
+  }
+
+  @Override
+  public OptionalLong findRowCount(Execution execution) {
+    return OptionalLong.of(getInput(execution).getRowCount());
+  }
+
   @Override
   protected Demand propagateDemand(Demand demand) {
     return Demand.of(SlotSet.EMPTY, false);
@@ -107,15 +124,7 @@ public final class ExchangeStep extends Step {
       this.driver = driver;
       this.next = next;
       this.entryIndex = driver.addEntryPoint(this);
-      this.input =
-          execution
-              .getSharedValues()
-              .getValue(
-                  ExchangeStep.this,
-                  StageInput.class,
-                  () -> {
-                    throw new IllegalStateException("the input of an exchange was not set");
-                  });
+      this.input = getInput(execution);
       this.codec =
           new BlockCodec(format, execution.getTerms(), execution.getBindings().constants());
       this.output = execution.createBatch();

@@ -200,7 +200,8 @@ final class CyclePlacer {
     double firstRowCount = estimateTableRowCount(cycle.opening);
     double secondRowCount = estimateTableRowCount(cycle.closing);
     Grid grid = chooseGrid(builder.getRowCount(), firstRowCount, secondRowCount);
-    boolean canBroadcast = costs.fitsInMemory(Math.max(firstRowCount, secondRowCount));
+    boolean canBroadcast =
+        JoinCosts.estimateTableBytes(firstRowCount + secondRowCount, 2) <= costs.heapByteLimit();
     return pathCount
         >= (canBroadcast ? MIN_LOCAL_PATHS_PER_COPY : MIN_PATHS_PER_COPY)
             * (countCopiedRows(grid, builder.getRowCount(), firstRowCount, secondRowCount)

@@ -84,8 +84,10 @@ record JoinCosts(
 
   private static final double REMOTE_BATCH_ROW_COUNT = 4096;
 
-  /** The heap of a row, times the four tables that one task should have room for. */
-  private static final double WHOLE_TABLE_BYTES_PER_ROW = 4 * 64;
+  /** A table holds three copies of a value while it is indexed, in three quarters of the limit. */
+  private static final double WHOLE_TABLE_BYTES_PER_VALUE = 40;
+
+  private static final double WHOLE_TABLE_BYTES_PER_ROW = 24;
 
   /** Building a table in spill files took 1,000 ns per row. */
   static final double SPILL_FACTOR = 30;
@@ -329,26 +331,26 @@ record JoinCosts(
     return new Work(estimateProbes(sizes) + sizes.tableRowCount * Costs.HASH_BUILD, 0);
   }
 
-  /** Every node builds the whole table. A stage may have several, which spill if they are large. */
-  Work estimateWholeTable(Sizes sizes) {
-    boolean maySpill = !fitsInMemory(sizes.tableRowCount);
+  /** Every node builds the whole table. {@code stageTableBytes} includes the stage's other ones. */
+  Work estimateWholeTable(Sizes sizes, double stageTableBytes) {
+    boolean maySpill = stageTableBytes > heapByteLimit;
     return new Work(
         estimateProbes(sizes),
         sizes.tableRowCount * Costs.HASH_BUILD * (maySpill ? SPILL_FACTOR : 1));
   }
 
-  /** Returns whether each node can have a whole table of {@code rowCount} rows on its heap. */
-  boolean fitsInMemory(double rowCount) {
-    return rowCount * WHOLE_TABLE_BYTES_PER_ROW <= heapByteLimit;
+  /** Returns the part of a task's memory limit that a table needs in order not to spill. */
+  static double estimateTableBytes(double rowCount, int slotCount) {
+    return rowCount * (WHOLE_TABLE_BYTES_PER_ROW + slotCount * WHOLE_TABLE_BYTES_PER_VALUE);
   }
 
   private static double estimateProbes(Sizes sizes) {
     return sizes.inputRowCount * Costs.HASH_PROBE + sizes.outputRowCount * OUTPUT_COST;
   }
 
-  /** Each node computes the whole table, whose steps have {@code tableWork} rows. */
-  Work estimatePrivateTable(Sizes sizes, double tableWork) {
-    return estimateWholeTable(sizes).addWork(new Work(0, tableWork * TABLE_WORK_COST));
+  /** Each node computes the rows of {@code wholeTable}, whose steps have {@code tableWork} rows. */
+  static Work estimatePrivateTable(Work wholeTable, double tableWork) {
+    return wholeTable.addWork(new Work(0, tableWork * TABLE_WORK_COST));
   }
 
   /** {@code isScattered} is false if the input is divided by intervals of the lookup's key. */

@@ -302,6 +302,8 @@ final class JoinPlacer {
       }
     } else if (method.keepsLookups()) {
       builder.addOwnerLookup((LookupStep) site.step());
+    } else if (shape.isFullyReplicated()) {
+      builder.addWholeTable(table);
     }
     return method.tableExchange() != null;
   }
@@ -403,7 +405,8 @@ final class JoinPlacer {
                 * inputRowCount
                 / Math.max(1, site.inputRowCount()));
     double nodeCount = costs.countNodes(builder);
-    Work wholeTable = costs.estimateWholeTable(sizes);
+    Work wholeTable =
+        costs.estimateWholeTable(sizes, builder.getWholeTableBytes() + table.estimateTableBytes());
     List<Method> methods = new ArrayList<>();
     methods.add(
         new Method(
@@ -417,7 +420,7 @@ final class JoinPlacer {
             null,
             new Exchange.Broadcast()));
     if (shape.isFullyReplicated()) {
-      addLocalMethods(builder, site, join, sizes, methods);
+      addLocalMethods(builder, site, join, sizes, wholeTable, methods);
     } else if (site.step() instanceof LookupStep lookup) {
       Exchange.ByOwner owner = Steps.findOwnerExchange(lookup);
       double ownerCount = owner == null ? 1 : costs.countNodes(owner, sizes.tableRowCount());
@@ -478,6 +481,7 @@ final class JoinPlacer {
       Site site,
       HashJoinStep join,
       JoinCosts.Sizes sizes,
+      Work wholeTable,
       List<Method> methods) {
     List<@Nullable Exchange> inputExchanges = new ArrayList<>();
     inputExchanges.add(null);
@@ -494,7 +498,7 @@ final class JoinPlacer {
           exchange == null ? 0 : estimateMove(builder, exchange, costs.hashNodeCount());
       double nodeCount = exchange == null ? costs.countNodes(builder) : costs.hashNodeCount();
       if (Steps.isRepeatable(join)) {
-        Work work = costs.estimatePrivateTable(sizes, estimateTableWork(join));
+        Work work = JoinCosts.estimatePrivateTable(wholeTable, estimateTableWork(join));
         methods.add(new Method(moveCost + work.estimateTime(nodeCount), work, exchange, null));
       }
       if (site.step() instanceof LookupStep lookup) {

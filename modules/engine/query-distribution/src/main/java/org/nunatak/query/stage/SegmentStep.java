@@ -1,8 +1,10 @@
 package org.nunatak.query.stage;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import org.nunatak.query.execution.Demand;
+import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineDriver;
@@ -30,6 +32,11 @@ public final class SegmentStep extends Step {
   @Override
   public List<Pipeline> getChildren() {
     return List.of(pipeline);
+  }
+
+  @Override
+  public OptionalLong findRowCount(Execution execution) {
+    return pipeline.findRowCount(execution);
   }
 
   @Override

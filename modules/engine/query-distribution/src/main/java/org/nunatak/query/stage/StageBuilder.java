@@ -73,6 +73,7 @@ final class StageBuilder {
   /** The rows in those hash tables of the current stage that its pieces divide. */
   private double heldRowCount;
 
+  private double wholeTableBytes;
   private double localNodeCount;
   private boolean needsWholeKeys;
   private @Nullable ExchangeStep source;
@@ -459,9 +460,26 @@ final class StageBuilder {
 
   /** Replaces {@code planned} by a hash join with the rows of {@code table}. */
   void addHashJoin(Step planned, Function<Pipeline, Step> joinFactory, StageBuilder table) {
-    boolean isBroadcast = table.source != null && table.source.isBroadcast();
-    heldRowCount += isBroadcast ? 0 : table.rowCount;
+    if (table.source != null && table.source.isBroadcast()) {
+      addWholeTable(table);
+    } else {
+      heldRowCount += table.rowCount;
+    }
     replaceJoin(planned, joinFactory, table);
+  }
+
+  /** Accounts for a hash table with all rows of {@code table} on each node of the current stage. */
+  void addWholeTable(StageBuilder table) {
+    wholeTableBytes += table.estimateTableBytes();
+  }
+
+  double getWholeTableBytes() {
+    return wholeTableBytes;
+  }
+
+  /** Returns the memory of a hash table with all rows. */
+  double estimateTableBytes() {
+    return JoinCosts.estimateTableBytes(rowCount, outputSlots.length);
   }
 
   private void replaceJoin(Step planned, Function<Pipeline, Step> joinFactory, StageBuilder table) {
@@ -480,6 +498,7 @@ final class StageBuilder {
     pulledInputs.addAll(table.pulledInputs);
     addWork(table.work);
     heldRowCount += table.heldRowCount;
+    wholeTableBytes += table.wholeTableBytes;
     operations.add(List.of(planned, List.copyOf(table.operations)));
     return table.createSegment();
   }
@@ -577,6 +596,7 @@ final class StageBuilder {
     needsWholeKeys = false;
     pieceNanos = 0;
     heldRowCount = 0;
+    wholeTableBytes = 0;
     grid = null;
     source = output;
     partitioning = exchange;

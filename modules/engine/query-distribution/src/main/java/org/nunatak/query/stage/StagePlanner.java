@@ -137,14 +137,23 @@ public final class StagePlanner {
     return fragment;
   }
 
-  /** Records the output rows of a finished stage, and returns whether its estimate was wrong. */
+  /**
+   * Records the output rows of a finished stage, and returns whether its estimate was wrong. That
+   * of a broadcast table also is if the table would now spill.
+   */
   public boolean recordRowCount(Stage stage, long rowCount) {
     Step step = stage.estimate().outputStep();
     double estimate = stage.output().getEstimatedRowCount();
     double measured = (double) Math.max(1, rowCount);
-    if (step == null
-        || Math.max(estimate, measured)
-            < MIN_ERROR_FACTOR * Math.min(estimate, measured) + MIN_ERROR_ROW_COUNT) {
+    double maxTableRowCount =
+        heapByteLimit / JoinCosts.estimateTableBytes(1, stage.output().getFormat().slots().length);
+    boolean isWrong =
+        Math.max(estimate, measured)
+                >= MIN_ERROR_FACTOR * Math.min(estimate, measured) + MIN_ERROR_ROW_COUNT
+            || (stage.output().isBroadcast()
+                && estimate <= maxTableRowCount
+                && measured > maxTableRowCount);
+    if (step == null || !isWrong) {
       return false;
     }
     measuredRowCounts.put(step, measured);

@@ -1,10 +1,16 @@
 package org.nunatak.query.execution;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.nunatak.query.table.SlotSet;
 
 /** Steps through which rows flow in order. */
 public record Pipeline(List<Step> steps) {
+  /** Returns the rows that a run from the unit row is known to output in {@code execution}. */
+  public OptionalLong findRowCount(Execution execution) {
+    return steps.size() == 1 ? steps.getFirst().findRowCount(execution) : OptionalLong.empty();
+  }
+
   /** Tells each step which columns to produce, and returns the demand on the pipeline's input. */
   public Demand applyDemand(Demand outputDemand) {
     Demand demand = outputDemand;

@@ -2,6 +2,7 @@ package org.nunatak.query.execution;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.nunatak.query.algebra.Operands;
@@ -27,6 +28,14 @@ public abstract class Step {
 
   public List<Pipeline> getChildren() {
     return List.of();
+  }
+
+  /**
+   * Returns the rows that the step is known to output in {@code execution}, if it starts a
+   * pipeline.
+   */
+  public OptionalLong findRowCount(Execution execution) {
+    return OptionalLong.empty();
   }
 
   /** Returns the estimated output rows for each input row of the enclosing pipeline. */

@@ -27,8 +27,6 @@ import org.nunatak.query.table.SlotSet;
  * the largest output that tables of these sizes can have.
  */
 public final class CycleJoinStep extends Step {
-  /** A table that is expected to be this large gets dense key positions. */
-  private static final int EXPECTED_ROW_COUNT = 4096;
 
   private static final int KEY_COLUMN = 0;
   private static final int CLOSING_COLUMN = 1;
@@ -86,7 +84,14 @@ public final class CycleJoinStep extends Step {
             worker,
             () -> {
               JoinTable rows =
-                  new JoinTable(execution.getMemory(), table.slots, 1, EXPECTED_ROW_COUNT);
+                  new JoinTable(
+                      execution.getMemory(),
+                      table.slots,
+                      1,
+                      (int)
+                          Math.min(
+                              HashJoinStep.MAX_PREALLOCATED_ROW_COUNT,
+                              table.pipeline.findRowCount(execution).orElse(0)));
               SerialOperator terminal = rows::addRows;
               PipelineRun.runPipeline(
                   table.pipeline,

@@ -27,7 +27,7 @@ import org.nunatak.query.table.SlotSet;
 
 /** Joins rows with the output of an independent pipeline, which runs once per query. */
 public final class HashJoinStep extends Step {
-  private static final int MAX_PREALLOCATED_ROW_COUNT = 1 << 24;
+  static final int MAX_PREALLOCATED_ROW_COUNT = 1 << 24;
   private static final int UNCERTAIN_ESTIMATE_DIVISOR = 32;
 
   /** What the table of a plain scan holds, with each variable replaced by its first position. */
@@ -260,7 +260,12 @@ public final class HashJoinStep extends Step {
             execution.getMemory(),
             tableSlots,
             sharedSlots.toArray().length,
-            getExpectedRowCount(execution.getMemory()));
+            (int)
+                Math.min(
+                    MAX_PREALLOCATED_ROW_COUNT,
+                    pipeline
+                        .findRowCount(execution)
+                        .orElseGet(() -> getExpectedRowCount(execution.getMemory()))));
     SerialOperator terminal = table::addRows;
     PipelineRun.runPipeline(
         pipeline, execution.createUnitBatch(), worker, Long.MAX_VALUE, _ -> terminal);

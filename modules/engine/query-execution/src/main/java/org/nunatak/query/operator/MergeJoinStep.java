@@ -68,6 +68,8 @@ public final class MergeJoinStep extends Step {
     private long[] keys = Buffers.NO_LONGS;
 
     private int[] matchCounts = Buffers.NO_INTS;
+    private int[] inputRows = Buffers.NO_INTS;
+    private int[] matchedRows = Buffers.NO_INTS;
 
     Merger(PipelineDriver driver, Operator next) {
       writer = new BatchWriter(driver, getLiveSlots(), next);
@@ -102,6 +104,9 @@ public final class MergeJoinStep extends Step {
         matches.setColumn(tableSlots[column], tableRows.findColumn(tableSlots[column]));
       }
       long[] tableKeys = tableRows.getColumn(keySlot);
+      if (groups.isDistinct() && !stopsAtFirstMatch) {
+        return joinDistinctKeys(tableKeys, tableRows.getRowCount());
+      }
       int group = 0;
       for (int row = 0; row < tableRows.getRowCount(); row++) {
         group = findCeiling(tableKeys[row], group);
@@ -112,6 +117,29 @@ public final class MergeJoinStep extends Step {
         }
       }
       return pairs.appendPairs(input, matches);
+    }
+
+    /** Each table row has at most one input row. In a star, most have the next one. */
+    private boolean joinDistinctKeys(long[] tableKeys, int rowCount) {
+      int[] rowsByGroup = groups.getFirstRows();
+      int group = rowCount == 0 ? 0 : findCeiling(tableKeys[0], 0);
+      inputRows = Buffers.ensureLength(inputRows, rowCount);
+      if (group + rowCount <= groups.getGroupCount()
+          && Arrays.equals(keys, group, group + rowCount, tableKeys, 0, rowCount)) {
+        System.arraycopy(rowsByGroup, group, inputRows, 0, rowCount);
+        boolean isIdentity = Arrays.equals(inputRows, 0, rowCount, Batch.ALL_ROWS, 0, rowCount);
+        return writer.appendRows(
+            input, isIdentity ? Batch.ALL_ROWS : inputRows, matches, Batch.ALL_ROWS, rowCount);
+      }
+      matchedRows = Buffers.ensureLength(matchedRows, rowCount);
+      int count = 0;
+      for (int row = 0; row < rowCount; row++) {
+        group = findCeiling(tableKeys[row], group);
+        inputRows[count] = rowsByGroup[group];
+        matchedRows[count] = row;
+        count += keys[group] == tableKeys[row] ? 1 : 0;
+      }
+      return writer.appendRows(input, inputRows, matches, matchedRows, count);
     }
 
     /**
