@@ -22,6 +22,9 @@ final class LatencyBaseline {
   /** Keeps an interval with very many requests from overshooting. */
   private static final double MAX_STEP = 0.2;
 
+  /** Bounds the time for which a burst of slow requests is remembered to about one window. */
+  private static final double MAX_EXCESS_FACTOR = 1.5;
+
   private final double tailFraction;
   private final LongAdder aboveBaselineCount = new LongAdder();
   private final LongAdder delayedCount = new LongAdder();
@@ -57,10 +60,10 @@ final class LatencyBaseline {
             (double) targetNanos / TOLERATED_FACTOR,
             baselineNanos * (isBaseline ? Math.exp(Math.clamp(step, -MAX_STEP, MAX_STEP)) : 1));
     double windowCount = Math.max(TAIL_REQUESTS_PER_WINDOW / tailFraction, (double) requestCount);
-    delayedFraction =
-        (delayedFraction * (windowCount - (double) requestCount)
-                + (double) delayedCount.sumThenReset())
-            / windowCount;
+    double windowDelayedCount =
+        delayedFraction * (windowCount - (double) requestCount)
+            + (double) delayedCount.sumThenReset();
+    delayedFraction = Math.min(windowDelayedCount / windowCount, MAX_EXCESS_FACTOR * tailFraction);
   }
 
   /**

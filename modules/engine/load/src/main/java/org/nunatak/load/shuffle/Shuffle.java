@@ -47,6 +47,9 @@ public final class Shuffle {
   /** Each task ends with a segment that is not full, so it should fill at least one. */
   private static final long MIN_TASK_BYTES = 2 << 20;
 
+  /** Bounds the segments that the second attempts at the last tasks leave on the replicas. */
+  private static final long MAX_TASK_BYTES = 32 << 20;
+
   /** The segments of all rows, and the metadata of each session. */
   public record Result(List<ReceiptSequence> receipts, List<SharedRuns.Metadata> metadata) {
     public @Nullable RetractionCheck getCheck() {
@@ -135,10 +138,11 @@ public final class Shuffle {
     List<KeySample> totals = sampler.getSamples(1);
     long threadCount = descriptions.stream().mapToLong(Description::threadCount).sum();
     long taskBytes =
-        Math.max(
-            MIN_TASK_BYTES,
+        Math.clamp(
             totals.stream().mapToLong(KeySample::byteCount).sum()
-                / Math.max(1, TASKS_PER_THREAD * threadCount));
+                / Math.max(1, TASKS_PER_THREAD * threadCount),
+            MIN_TASK_BYTES,
+            MAX_TASK_BYTES);
     List<Span> spans = new ArrayList<>();
     for (KeySample total : totals) {
       spans.addAll(

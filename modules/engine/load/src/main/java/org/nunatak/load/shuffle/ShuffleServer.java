@@ -192,7 +192,7 @@ public final class ShuffleServer implements AutoCloseable {
           reader.getColumn(3),
           reader.isRetraction());
     }
-    writers.acquireMergedRows(encoder.getRowCount());
+
     return new Page(encoder.finish(), end);
   }
 

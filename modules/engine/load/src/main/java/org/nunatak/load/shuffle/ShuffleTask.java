@@ -27,7 +27,7 @@ import org.nunatak.storage.segment.Segment;
 
 /** Merges the rows that all sources have in one span, a page at a time, and stages the result. */
 final class ShuffleTask {
-  /** A page may wait for the scheduler behind those of all other tasks. */
+  /** A page may wait behind those of all other tasks, on a slow node. */
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
 
   /** Each page costs its source a seek in every run. */
@@ -108,6 +108,8 @@ final class ShuffleTask {
         if (pageEnd.compareTo(task.span().getEnd()) < 0) {
           nextPage = requestPage();
         }
+        // The reader pays for a page. If its source waited, the most throttled node would pace all.
+        writers.acquireMergedRows(page.getRowCount());
       }
       return page;
     }
