@@ -47,3 +47,17 @@ CPU ms of all tasks for the best 40 of those 20 million literals, run on one thr
 | Rejected as noise: an ASCII path in `extractWords`, and reading whole longs from checked blocks | 10.3, 11.2, 11.2 | 11.1, 11.9, 11.6 |
 
 Tasks that run in parallel gain less from the shared floor. `"the of"` still takes 45 ms of CPU time, in place of 90: its words are frequent and its matches rare, so no block is skipped.
+
+## Standbys copy large segments
+
+The index was 15% of a load's CPU time on 48 machines, and the standbys built it again in the minutes after, beside the first queries.
+
+| Design | Verdict |
+|---|---|
+| The standby copies the primary's whole index | Not built. One index covers all shards of a node, whose standbys are different nodes |
+| Build the index only after the load | Not built. Parsing leaves cores idle, and the work would then compete with the queries |
+| The primary builds each large segment from the shards of one standby, which adds the files to its own index | Chosen |
+
+A segment names the digests of its shards before and after it, so a standby takes it only if it continues the same terms. The standby indexes any gap before it itself.
+Only the last three segments are offered, from memory. A standby that misses one, or whose primary is down, builds its own, as it does for the small segments of commits.
+A segment omits the trigrams of its builder's frequent words, so the standby adds those words to its own.

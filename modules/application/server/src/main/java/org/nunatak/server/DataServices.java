@@ -99,6 +99,9 @@ final class DataServices implements AutoCloseable {
     Gauge.builder("nunatak.text.unindexed.terms", textSearch, TextSearch::countUnindexedTerms)
         .description("Terms on this node that its text index does not cover yet")
         .register(registry);
+    FunctionCounter.builder("nunatak.text.copied.terms", textSearch, TextSearch::getCopiedTermCount)
+        .description("Terms whose text index this node has copied from their primary")
+        .register(registry);
     StageCoordinator coordinator = queryEngine.getCoordinator();
     coordinator.setMode(settings.distributedQueries);
     FunctionCounter.builder(

@@ -107,6 +107,11 @@ public final class WorkAccount {
     return Math.min(guaranteedCores, maxCores);
   }
 
+  /** Returns whether the class has charged work within about a second, or waits for a grant. */
+  public boolean isActive() {
+    return isActive(nanoClock.getAsLong());
+  }
+
   /** Returns whether the class is waiting for its charges to be granted, or was a moment ago. */
   boolean isActive(long nowNanos) {
     return activityEndNanos - nowNanos > 0;

@@ -8,11 +8,11 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FilterDirectory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.BitUtil;
@@ -41,7 +41,7 @@ final class CheckedDirectory extends FilterDirectory {
   private final Runnable stepListener;
 
   /** A writing thread calls {@code stepListener} after each 64 KiB. */
-  CheckedDirectory(MMapDirectory files, Runnable stepListener) {
+  CheckedDirectory(Directory files, Runnable stepListener) {
     super(files);
     this.stepListener = stepListener;
   }

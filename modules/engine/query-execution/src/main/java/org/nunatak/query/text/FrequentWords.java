@@ -62,9 +62,18 @@ final class FrequentWords {
 
   FrequentWords(Snapshot initialWords) {
     list.append((byte) ' ');
-    WordCursor words = new WordCursor(initialWords.list, 0, initialWords.length);
+    addWords(initialWords);
+  }
+
+  /**
+   * Adds the words of another index, even beyond the size limit, since its segments rely on them.
+   */
+  void addWords(Snapshot otherWords) {
+    WordCursor words = new WordCursor(otherWords.list, 0, otherWords.length);
     while (words.advanceWord()) {
-      addWord(words.getWord());
+      if (members.find(words.getWord()) < 0) {
+        addWord(words.getWord());
+      }
     }
   }
 

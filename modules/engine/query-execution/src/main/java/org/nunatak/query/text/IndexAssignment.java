@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
@@ -54,6 +55,23 @@ record IndexAssignment(RangeMap rangeMap, Map<Integer, List<Long>> voterOrders) 
 
   boolean hasStandbys() {
     return voterOrders.values().stream().anyMatch(voters -> voters.size() > 1);
+  }
+
+  /**
+   * Returns the shards that {@code nodeId} indexes as the primary, or else as the standby, by the
+   * other indexer.
+   */
+  Map<Long, BitSet> groupShardsByPartner(long nodeId, boolean isPrimary) {
+    Map<Long, BitSet> shardsByPartner = new TreeMap<>();
+    for (Range range : rangeMap.getRanges(Keyspace.LEXICON)) {
+      List<Long> indexers = listIndexers(range);
+      if (indexers.size() == 2 && indexers.get(isPrimary ? 0 : 1) == nodeId) {
+        shardsByPartner
+            .computeIfAbsent(indexers.get(isPrimary ? 1 : 0), _ -> new BitSet())
+            .set(range.span().getFirstShard(), range.span().getEndShard());
+      }
+    }
+    return shardsByPartner;
   }
 
   BitSet findShards(long nodeId, boolean includesStandby) {

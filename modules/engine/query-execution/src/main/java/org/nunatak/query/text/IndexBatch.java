@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.IntToLongFunction;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
@@ -32,13 +33,15 @@ final class IndexBatch {
   private IndexBatch() {}
 
   /**
-   * Reads about {@code byteLimit} bytes after {@code prefixes}, and advances those. It advances the
-   * shortest prefix first, so that the unindexed terms have one interval of IDs.
+   * Reads about {@code byteLimit} bytes after {@code prefixes}, and advances those, each to at most
+   * its {@code termCountLimit}. It advances the shortest prefix first, so that the unindexed terms
+   * have one interval of IDs.
    */
   static IndexBatch readTerms(
       Lexicon lexicon,
       BitSet selection,
       ShardPrefixes prefixes,
+      IntToLongFunction termCountLimit,
       int byteLimit,
       Runnable stepListener) {
     long[] termCounts = prefixes.termCounts();
@@ -49,9 +52,16 @@ final class IndexBatch {
     for (long stepEnd = BYTES_PER_STEP; !shards.isEmpty() && batch.byteCount < byteLimit; ) {
       int shard = shards.remove();
       TermBatch terms = lexicon.readTerms(shard, termCounts[shard], SLICE_BYTES);
+      long remainingCount = termCountLimit.applyAsLong(shard) - termCounts[shard];
+      if (terms.getCount() > remainingCount) {
+        terms =
+            new TermBatch(
+                terms.data(),
+                Arrays.copyOf(terms.offsets(), (int) Math.max(0, remainingCount) + 1));
+      }
       batch.addSlice(terms, termCounts[shard]);
       prefixes.setDigest(shard, prefixes.getDigest(shard).appendTerms(terms));
-      if (terms.getByteCount() >= SLICE_BYTES) {
+      if (terms.getByteCount() >= SLICE_BYTES && terms.getCount() < remainingCount) {
         shards.add(shard);
       }
       if (batch.byteCount >= stepEnd) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -14,12 +15,14 @@ import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.NRTCachingDirectory;
 import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.util.Version;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
@@ -75,10 +78,16 @@ final class IndexFiles implements Closeable {
 
   private final CachingDirectory directory;
   private final IndexWriter writer;
+  private final Runnable stepListener;
   private final FrequentWords frequentWords;
   private ShardPrefixes committedPrefixes;
 
-  private IndexFiles(CachingDirectory directory, IndexWriter writer, Description description) {
+  private IndexFiles(
+      CachingDirectory directory,
+      IndexWriter writer,
+      Description description,
+      Runnable stepListener) {
+    this.stepListener = stepListener;
     this.directory = directory;
     this.writer = writer;
     committedPrefixes = description.prefixes;
@@ -104,7 +113,8 @@ final class IndexFiles implements Closeable {
             .setMergeScheduler(new SerialMergeScheduler())
             .setMaxFullFlushMergeWaitMillis(0)
             .setCommitOnClose(false);
-    return new IndexFiles(directory, new IndexWriter(directory, configuration), description);
+    return new IndexFiles(
+        directory, new IndexWriter(directory, configuration), description, stepListener);
   }
 
   private static Description readDescription(Directory directory, Path path) throws IOException {
@@ -131,6 +141,36 @@ final class IndexFiles implements Closeable {
   void addSegment(InvertedSegment segment) throws IOException {
     directory.addedSegmentBytes = segment.estimateFileBytes();
     writer.addIndexes(segment);
+  }
+
+  /** Returns a value that is equal on nodes that can use each other's segments. */
+  static String describeFormat() {
+    return "%s, Java %d, Lucene %s".formatted(FORMAT, Runtime.version().feature(), Version.LATEST);
+  }
+
+  /** Encodes {@code segment} as an index of its own. */
+  List<SharedSegment.Piece> encodeSegment(InvertedSegment segment) throws IOException {
+    try (Directory files = new ByteBuffersDirectory()) {
+      IndexWriterConfig configuration =
+          new IndexWriterConfig()
+              .setIndexSort(InvertedSegment.DOCUMENT_ORDER)
+              .setMergeScheduler(new SerialMergeScheduler());
+      try (IndexWriter encoder =
+          new IndexWriter(new CheckedDirectory(files, stepListener), configuration)) {
+        encoder.addIndexes(segment);
+      }
+      return SharedSegment.readPieces(files);
+    }
+  }
+
+  /** Copies the files of {@code segment}, and runs the merges that are then due. */
+  void addSegment(SharedSegment segment) throws IOException {
+    byte[] words = segment.description().frequentWords();
+    frequentWords.addWords(new FrequentWords.Snapshot(words, words.length));
+    directory.addedSegmentBytes = segment.getByteCount();
+    try (Directory files = new CheckedDirectory(segment.createDirectory(), stepListener)) {
+      writer.addIndexes(files);
+    }
   }
 
   FrequentWords getFrequentWords() {

@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
@@ -42,6 +45,11 @@ final class IndexMaintainer implements AutoCloseable {
 
   private static final Duration MIN_STEP_DURATION = Duration.ofMillis(10);
 
+  /**
+   * A primary that lacks this many terms of one standby's shards builds their segments for both.
+   */
+  private static final int MIN_SHARED_TERM_COUNT = 32_768;
+
   private static final long MIN_SPARE_BYTES = 64 << 20;
 
   /** Standby shards are indexed only if this multiple of the resulting size fits. */
@@ -53,6 +61,7 @@ final class IndexMaintainer implements AutoCloseable {
   private final MemoryAccount memory;
   private final TextIndex index;
   private final IndexPacer pacer;
+  private final SegmentExchange exchange;
   private final Thread thread;
 
   /** Exceeds a new segment, so that it is not deleted at once. */
@@ -63,6 +72,8 @@ final class IndexMaintainer implements AutoCloseable {
   private volatile @Nullable IndexAssignment cachedAssignment;
   private volatile boolean isDamaged;
   private volatile boolean isEnabled = true;
+  private volatile boolean canGrow = true;
+  private final LongAdder copiedTermCount = new LongAdder();
   private boolean isUpdating;
   private boolean isShrinking;
   private long retryNanos = System.nanoTime();
@@ -86,6 +97,7 @@ final class IndexMaintainer implements AutoCloseable {
     spareBytes = Math.max(MIN_SPARE_BYTES, 2L * batchBytes);
     index =
         new TextIndex(gateway.getLocalLexicon(), directory, batchBytes, memory, this::finishStep);
+    exchange = new SegmentExchange(gateway, this::isBuildingFor);
     thread = ThreadClass.BACKGROUND.createDaemonFactory("text-index-").newThread(this::runUpdates);
     thread.start();
   }
@@ -106,6 +118,14 @@ final class IndexMaintainer implements AutoCloseable {
 
   BitSet findOwnShards(boolean includesStandby) {
     return getAssignment().findShards(gateway.getNodeId(), includesStandby);
+  }
+
+  /**
+   * Returns the number of terms that this node has not indexed itself, but copied from their
+   * primary.
+   */
+  long getCopiedTermCount() {
+    return copiedTermCount.sum();
   }
 
   boolean isEnabled() {
@@ -135,6 +155,7 @@ final class IndexMaintainer implements AutoCloseable {
         isUpdating = true;
         updateIndex();
       } catch (IOException | RuntimeException | InternalError failure) {
+        canGrow = false;
         index.closeFiles();
         if (CheckedDirectory.isDamage(failure)) {
           reportDamage(failure);
@@ -159,6 +180,7 @@ final class IndexMaintainer implements AutoCloseable {
   }
 
   private void updateIndex() throws IOException {
+    exchange.removeExpiredOffers();
     pacer.startStep();
     do {
       if (isDamaged) {
@@ -184,20 +206,104 @@ final class IndexMaintainer implements AutoCloseable {
     BitSet primaryShards = findOwnShards(/* includesStandby= */ false);
     long byteLimit =
         gateway.getDerivedSpace().updateLimit(DerivedSpace.Kind.TEXT_INDEX, index.getFileBytes());
+    canGrow = !isAwaitingRetry() && index.getFileBytes() + spareBytes <= byteLimit;
     if (index.getFileBytes() + spareBytes > byteLimit) {
       // Other data may be waiting for the disk space.
       isShrinking = true;
       index.shrinkFiles(primaryShards, byteLimit);
       return false;
     }
+    if (!isEnabled || !canGrow) {
+      return false;
+    }
     BitSet allShards = findOwnShards(/* includesStandby= */ true);
+    boolean hasStandbySpace =
+        STANDBY_SPACE_FACTOR * index.estimateFileBytes(allShards) + spareBytes <= byteLimit;
+    if ((hasStandbySpace && copySegment(allShards)) || addSharedSegment()) {
+      chargeStep();
+      lastSegmentNanos = System.nanoTime();
+      return true;
+    }
     boolean includesStandby =
-        !isLoading()
-            && index.countUnindexedTerms(primaryShards) < MIN_SEGMENT_TERM_COUNT
-            && STANDBY_SPACE_FACTOR * index.estimateFileBytes(allShards) + spareBytes <= byteLimit;
+        hasStandbySpace
+            && !isReceivingLoad()
+            && index.countUnindexedTerms(primaryShards) < MIN_SEGMENT_TERM_COUNT;
+    return addSegment(includesStandby ? allShards : primaryShards);
+  }
+
+  /**
+   * Copies one segment from a primary, or indexes the terms before it, and returns whether it did.
+   * Clears those of {@code shards} whose segments are about to be offered.
+   */
+  private boolean copySegment(BitSet shards) throws IOException {
+    for (Map.Entry<Long, BitSet> group :
+        getAssignment()
+            .groupShardsByPartner(gateway.getNodeId(), /* isPrimary= */ false)
+            .entrySet()) {
+      if (index.countUnindexedTerms(group.getValue()) < MIN_SHARED_TERM_COUNT) {
+        continue;
+      }
+      SegmentExchange.Answer answer = exchange.findSegment(group.getKey(), index.getTermCounts());
+      SharedSegment.Description offer = answer.segment();
+      long precedingCount = offer == null ? 0 : offer.countPrecedingTerms(index.getTermCounts());
+      // An index that is far behind would never reach the offers, which expire.
+      if (offer == null ? !answer.isBuilding() : precedingCount > 2 * offer.countTerms()) {
+        continue;
+      }
+      if (offer != null
+          && (precedingCount > 0
+              ? index.addSegment(offer.getShardSet(), shard -> offer.start().termCounts()[shard])
+              : importSegment(group.getKey(), offer))) {
+        return true;
+      }
+      if (answer.isBuilding()) {
+        shards.andNot(group.getValue());
+      }
+    }
+    return false;
+  }
+
+  private boolean importSegment(long primaryId, SharedSegment.Description offer)
+      throws IOException {
+    SharedSegment segment =
+        index.canImportSegment(offer)
+            ? exchange.fetchSegment(primaryId, offer, this::finishStep)
+            : null;
+    if (segment == null || !index.importSegment(segment)) {
+      return false;
+    }
+    copiedTermCount.add(offer.countTerms());
+    return true;
+  }
+
+  /** Builds a segment for the standby whose shards lack the most terms each, if those are many. */
+  private boolean addSharedSegment() throws IOException {
+    Map.Entry<Long, BitSet> group =
+        getAssignment()
+            .groupShardsByPartner(gateway.getNodeId(), /* isPrimary= */ true)
+            .entrySet()
+            .stream()
+            .filter(entry -> index.countUnindexedTerms(entry.getValue()) >= MIN_SHARED_TERM_COUNT)
+            .max(
+                Comparator.comparingLong(entry ->
+                    index.countUnindexedTerms(entry.getValue()) / entry.getValue().cardinality()))
+            .orElse(null);
+    if (group != null) {
+      index.addSharedSegment(
+          group.getValue(), segment -> exchange.offerSegment(group.getKey(), segment));
+    }
+    return group != null;
+  }
+
+  private boolean isBuildingFor(long standbyId) {
+    BitSet shards =
+        getAssignment()
+            .groupShardsByPartner(gateway.getNodeId(), /* isPrimary= */ true)
+            .get(standbyId);
     return isEnabled
-        && !isAwaitingRetry()
-        && addSegment(includesStandby ? allShards : primaryShards);
+        && canGrow
+        && shards != null
+        && index.countUnindexedTerms(shards) >= MIN_SHARED_TERM_COUNT;
   }
 
   private boolean addSegment(BitSet shards) throws IOException {
@@ -205,7 +311,7 @@ final class IndexMaintainer implements AutoCloseable {
     int minTermCount =
         System.nanoTime() - lastSegmentNanos >= MAX_SEGMENT_INTERVAL.toNanos()
             ? MIN_SEGMENT_TERM_COUNT / 16
-            : isLoading() ? ShardReader.MAX_UNINDEXED_TERM_COUNT : MIN_SEGMENT_TERM_COUNT;
+            : isReceivingLoad() ? 2 * MIN_SHARED_TERM_COUNT : MIN_SEGMENT_TERM_COUNT;
     if (index.countUnindexedTerms(shards) < minTermCount || !index.addSegment(shards)) {
       return false;
     }
@@ -240,6 +346,11 @@ final class IndexMaintainer implements AutoCloseable {
     return System.nanoTime() - retryNanos < 0;
   }
 
+  /** Unlike {@link #isLoading}, this includes the parsing, during which the terms arrive. */
+  private boolean isReceivingLoad() {
+    return isLoading() || gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD).isActive();
+  }
+
   private boolean isLoading() {
     return !gateway.getClusterState().getLoads().isEmpty();
   }
@@ -249,6 +360,7 @@ final class IndexMaintainer implements AutoCloseable {
   public void close() {
     closeSignal.countDown();
     Uninterruptibles.joinUninterruptibly(thread);
+    exchange.close();
     memory.close();
   }
 }

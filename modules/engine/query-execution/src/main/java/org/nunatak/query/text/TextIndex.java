@@ -7,9 +7,14 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.util.IOUtils;
@@ -123,23 +128,93 @@ final class TextIndex {
 
   /** Indexes one batch of new terms of {@code shards}, and returns false if there are none. */
   boolean addSegment(BitSet shards) throws IOException {
+    return addSegment(shards, _ -> Long.MAX_VALUE);
+  }
+
+  /** Like the other form, and extends each shard to at most its {@code termCountLimit}. */
+  boolean addSegment(BitSet shards, IntToLongFunction termCountLimit) throws IOException {
     if (countUnindexedTerms(shards) == 0) {
       return false;
     }
     IndexFiles files = getFiles();
     ShardPrefixes prefixes = current.prefixes().createCopy();
     long dropCount = lexicon.getDropCount();
-    SegmentBuilder builder = new SegmentBuilder(files.getFrequentWords());
-    addBatch(shards, prefixes, builder);
-    files.addSegment(builder.buildSegment(stepListener));
+    files.addSegment(buildSegment(shards, prefixes, termCountLimit));
     boolean hasNewTerms = prefixes.countTerms() > current.prefixes().countTerms();
     publishVersion(files, prefixes, current.copyValidations(dropCount));
     return hasNewTerms;
   }
 
-  private void addBatch(BitSet shards, ShardPrefixes prefixes, SegmentBuilder builder)
-      throws IOException {
-    IndexBatch batch = IndexBatch.readTerms(lexicon, shards, prefixes, batchBytes, stepListener);
+  /**
+   * Like {@link #addSegment}, and passes the segment to {@code listener} before the index covers
+   * it.
+   */
+  void addSharedSegment(BitSet shards, Consumer<SharedSegment> listener) throws IOException {
+    IndexFiles files = getFiles();
+    ShardPrefixes start = current.prefixes();
+    ShardPrefixes end = start.createCopy();
+    long dropCount = lexicon.getDropCount();
+    List<SharedSegment.Piece> pieces =
+        files.encodeSegment(buildSegment(shards, end, _ -> Long.MAX_VALUE));
+    SharedSegment segment =
+        new SharedSegment(
+            new SharedSegment.Description(
+                ThreadLocalRandom.current().nextLong(),
+                shards.stream().toArray(),
+                start,
+                end,
+                files.getFrequentWords().getSnapshot().copyList(),
+                pieces.size()),
+            pieces);
+    listener.accept(segment);
+    files.addSegment(segment);
+    publishVersion(files, end, current.copyValidations(dropCount));
+  }
+
+  /**
+   * Returns whether the segment of another node continues this index, with terms that the lexicon
+   * has.
+   */
+  boolean canImportSegment(SharedSegment.Description segment) {
+    return Arrays.stream(segment.shards())
+        .allMatch(shard ->
+            segment.start().getDigest(shard).equals(current.prefixes().getDigest(shard))
+                && lexicon
+                    .computeDigest(shard, segment.end().termCounts()[shard])
+                    .equals(segment.end().getDigest(shard)));
+  }
+
+  /** Adds the segment of another node, or returns false unless {@link #canImportSegment}. */
+  boolean importSegment(SharedSegment segment) throws IOException {
+    IndexFiles files = getFiles();
+    long dropCount = lexicon.getDropCount();
+    if (!canImportSegment(segment.description())) {
+      return false;
+    }
+    ShardPrefixes prefixes = current.prefixes().createCopy();
+    Arrays.stream(segment.description().shards())
+        .forEach(shard -> prefixes.setDigest(shard, segment.description().end().getDigest(shard)));
+    memory.forceSetBytes(files.getHeapBytes() + 2 * segment.getByteCount());
+    files.addSegment(segment);
+    publishVersion(files, prefixes, current.copyValidations(dropCount));
+    return true;
+  }
+
+  /** Returns the number of indexed terms of each shard. The caller must not change it. */
+  long[] getTermCounts() {
+    return current.prefixes().termCounts();
+  }
+
+  private InvertedSegment buildSegment(
+      BitSet shards, ShardPrefixes prefixes, IntToLongFunction termCountLimit) throws IOException {
+    SegmentBuilder builder = new SegmentBuilder(getFiles().getFrequentWords());
+    addBatch(
+        IndexBatch.readTerms(lexicon, shards, prefixes, termCountLimit, batchBytes, stepListener),
+        builder);
+    return builder.buildSegment(stepListener);
+  }
+
+  private void addBatch(IndexBatch batch, SegmentBuilder builder) throws IOException {
     memory.forceSetBytes(getFiles().getHeapBytes() + HEAP_FACTOR * batch.getByteCount());
     batch.addDocuments(builder, stepListener);
   }

@@ -256,6 +256,11 @@ public final class TextSearch implements AutoCloseable {
     return maintainer.getIndex().getFileBytes();
   }
 
+  /** Returns the number of terms whose index this node has copied from their primary. */
+  public long getCopiedTermCount() {
+    return maintainer.getCopiedTermCount();
+  }
+
   /**
    * Returns the number of terms of this node's primary shards that its index does not cover yet.
    */

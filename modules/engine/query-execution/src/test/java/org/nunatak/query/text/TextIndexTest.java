@@ -123,6 +123,65 @@ class TextIndexTest {
   }
 
   @Test
+  void aStandbyContinuesItsOwnSegmentsWithCopiedOnes() throws IOException {
+    addTerms(40_000);
+    List<SharedSegment> segments = buildSharedSegments();
+    SharedSegment.Description third = segments.get(2).description();
+    assertThat(index.importSegment(segments.get(2))).isFalse();
+    while (third.countPrecedingTerms(index.getTermCounts()) > 0) {
+      assertThat(index.addSegment(selectAllShards(), shard -> third.start().termCounts()[shard]))
+          .isTrue();
+    }
+    for (SharedSegment segment : segments.subList(2, segments.size())) {
+      assertThat(index.importSegment(segment)).isTrue();
+      assertThat(index.importSegment(segment)).isFalse();
+      checkSearches();
+    }
+    index.commitVersion();
+    reopenIndex();
+    assertThat(index.countUnindexedTerms(selectAllShards())).isZero();
+    assertThat(findInvalidShards()).isEmpty();
+    checkSearches();
+    checkRanking("ab k");
+  }
+
+  @Test
+  void aStandbyFindsThePartsOfWordsThatAreFrequentOnlyOnThePrimary() throws IOException {
+    addNodes(
+        IntStream.range(0, 200)
+            .mapToObj(number -> NodeFactory.createLiteralString("phosphorylation " + number))
+            .toList());
+    assertThat(index.importSegment(buildSharedSegments().getFirst())).isTrue();
+    assertThat(searchShards(new Fragment("sphoryl", false, false), selectAllShards(), 1 << 20))
+        .isNotNull()
+        .hasSize(2 * 200);
+  }
+
+  @Test
+  void aStandbyRefusesASegmentOfTermsThatItsLexiconLacks() throws IOException {
+    addTerms(2000);
+    SharedSegment segment = buildSharedSegments().getFirst();
+    lexicon.dropShard(7);
+    assertThat(index.importSegment(segment)).isFalse();
+  }
+
+  private List<SharedSegment> buildSharedSegments() throws IOException {
+    TextIndex primary =
+        new TextIndex(
+            lexicon,
+            directory.resolve("primary"),
+            1 << 18,
+            new NodeMemory(1 << 30).getSystemAccount(),
+            () -> {});
+    List<SharedSegment> segments = new ArrayList<>();
+    while (primary.countUnindexedTerms(selectAllShards()) > 0) {
+      primary.addSharedSegment(selectAllShards(), segments::add);
+    }
+    primary.closeFiles();
+    return segments;
+  }
+
+  @Test
   void ranksAsScanRanks() throws IOException {
     for (int termCount : new int[] {300, 6000, 20, 3000}) {
       addTerms(termCount);
