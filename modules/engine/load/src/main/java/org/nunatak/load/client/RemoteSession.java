@@ -42,6 +42,7 @@ final class RemoteSession {
   private final AtomicBoolean isLost = new AtomicBoolean();
   private final Thread pollThread;
   private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1);
+  private volatile boolean hasPolled;
   private volatile boolean isFull;
   private volatile @Nullable StagedData stagedData;
 
@@ -83,6 +84,11 @@ final class RemoteSession {
     return Math.min(
         session.workerCount(),
         Math.ceilDiv(session.workerCount() * 3 / 2, progress.nodeSessionCount()));
+  }
+
+  /** Returns whether {@link #getPartLimit} accounts for the sessions of other loaders. */
+  boolean hasPolled() {
+    return hasPolled;
   }
 
   LoadConnection getConnection() {
@@ -172,6 +178,7 @@ final class RemoteSession {
       while (!isLost.get()) {
         Thread.sleep(POLL_INTERVAL);
         progress = retryingConnection.call(LoadMethods.POLL_SESSION, createPoll(), CONTROL_TIMEOUT);
+        hasPolled = true;
         if (progress.isPartitioned() && hasConnectedNode.getAsBoolean()) {
           markLost(
               new StoreException(

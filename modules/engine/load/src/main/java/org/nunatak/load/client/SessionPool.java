@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -102,26 +103,21 @@ final class SessionPool implements AutoCloseable {
       checkUsable();
       List<RemoteSession> sessions =
           partCounts.keySet().stream().filter(RemoteSession::acceptsParts).toList();
-      RemoteSession leastLoaded =
-          sessions.stream()
-              .min(
-                  Comparator.comparingDouble(
-                      session -> (double) getPartCount(session) / session.getPartLimit()))
-              .orElse(null);
-      if (leastLoaded == null
-          || getPartCount(leastLoaded) >= Math.min(BUSY_PART_COUNT, leastLoaded.getPartLimit())) {
+      RemoteSession selected = selectSession(sessions);
+      if (selected == null
+          || getPartCount(selected) >= Math.min(BUSY_PART_COUNT, selected.getPartLimit())) {
         startOpening(sessions);
       }
-      if (leastLoaded != null) {
+      if (selected != null) {
         lastAvailableNanos = System.nanoTime();
-        if (getPartCount(leastLoaded) < leastLoaded.getPartLimit()
+        if (getPartCount(selected) < selected.getPartLimit()
             && getTotalPartCount() < partLimit
             && stagingSessionCount < MAX_SESSION_COUNT) {
-          if (weight > 0 && losses.addPart(leastLoaded)) {
-            leastLoaded.markFull();
+          if (weight > 0 && losses.addPart(selected)) {
+            selected.markFull();
           }
-          partCounts.merge(leastLoaded, weight, Integer::sum);
-          return leastLoaded;
+          partCounts.merge(selected, weight, Integer::sum);
+          return selected;
         }
       } else if (System.nanoTime() - lastAvailableNanos > OUTAGE_TIMEOUT.toNanos()) {
         throw Objects.requireNonNullElseGet(
@@ -129,6 +125,27 @@ final class SessionPool implements AutoCloseable {
       }
       TimeUnit.SECONDS.timedWait(this, 1);
     }
+  }
+
+  /**
+   * Returns the least loaded session. With a loader for about each node, the first node is filled
+   * before the others: it is the endpoint, usually on the loader's machine, and the input is three
+   * times all other traffic of a load.
+   */
+  private @Nullable RemoteSession selectSession(List<RemoteSession> sessions) {
+    Predicate<RemoteSession> isPreferred =
+        session ->
+            nodeShare < 2
+                && session.getConnection().equals(nodes.getFirst())
+                && session.hasPolled()
+                && getPartCount(session) < session.getPartLimit();
+    return sessions.stream()
+        .min(
+            Comparator.comparingDouble(session ->
+                isPreferred.test(session)
+                    ? -1
+                    : (double) getPartCount(session) / session.getPartLimit()))
+        .orElse(null);
   }
 
   private StoreException createRefusal(StoreException.Code code) {

@@ -2,11 +2,16 @@ package org.nunatak.load.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
+import org.nunatak.runtime.Empty;
 
 class SessionPoolTest {
   @ParameterizedTest
@@ -29,5 +34,53 @@ class SessionPoolTest {
             SessionPool.needsSession(
                 sessions, SessionPool.computeNodeShare(nodeCount, loaderCount)))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 9", "3, 3"})
+  @Timeout(30)
+  void aLoaderWithTheShareOfOneNodeFillsItsEndpointFirst(double nodeShare, int expectedPartCount)
+      throws InterruptedException {
+    List<LoadConnection> nodes = List.of(new IdleNode("a"), new IdleNode("b"), new IdleNode("c"));
+    try (SessionPool pool = new SessionPool(nodes, nodeShare, 3, 1000, () -> 1, _ -> {}, _ -> {})) {
+      // A pool opens a further session only while the others are busy.
+      List<RemoteSession> acquired = new ArrayList<>();
+      while (pool.listSessions().size() < nodes.size()) {
+        acquired.add(pool.acquireSession(1));
+      }
+      while (!pool.listSessions().stream().allMatch(RemoteSession::hasPolled)) {
+        Thread.sleep(20);
+      }
+      acquired.forEach(session -> pool.releaseSession(session, 1));
+
+      List<String> urls = new ArrayList<>();
+      for (int index = 0; index < 9; index++) {
+        urls.add(pool.acquireSession(1).getConnection().getUrl());
+      }
+      assertThat(Collections.frequency(urls, "a")).isEqualTo(expectedPartCount);
+    }
+  }
+
+  private record IdleNode(String url) implements LoadConnection {
+    @Override
+    public byte[] sendRequest(String methodName, BodyWriter body, Duration timeout) {
+      return switch (methodName) {
+        case "open" ->
+            LoadMethods.OPEN_SESSION.responseCodec().encode(new LoadMethods.OpenedSession(1, 40));
+        case "poll" ->
+            LoadMethods.POLL_SESSION.responseCodec().encode(new SessionProgress(0, 0, false, 1));
+        default -> LoadMethods.CLOSE_SESSION.responseCodec().encode(Empty.INSTANCE);
+      };
+    }
+
+    @Override
+    public LoadConnection connectTo(String otherUrl) {
+      return new IdleNode(otherUrl);
+    }
+
+    @Override
+    public String getUrl() {
+      return url;
+    }
   }
 }
