@@ -1,0 +1,6 @@
+# Runs of the working day on separate machines, toward 0.6.0
+
+## 1 billion triples on 48 machines
+
+**Question.** With validation by key, tentative delivery, one measure of speed and the first steps of stages and loads: what does a request wait for on the topology of the
+full size, and does the measure of speed find the machines whose hosts are slow? One machine cannot show either.
