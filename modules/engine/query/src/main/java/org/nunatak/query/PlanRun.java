@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.DeepStack;
 import org.nunatak.query.SearchReplanner.Alternative;
@@ -37,8 +38,9 @@ import org.nunatak.runtime.StoreException;
 /**
  * One run of a plan for a request: first its stages on the cluster, then the rest on this node. A
  * run that started without stages and proves large starts again with them, unless it has returned a
- * row. A run with a SERVICE starts again if {@link ServiceCallLog} requires it, and {@link
- * SearchReplanner} may restart one with another plan.
+ * row. A guessed plan holds its rows back, so that a measured one can always replace it. A run with
+ * a SERVICE starts again if {@link ServiceCallLog} requires it, and {@link SearchReplanner} may
+ * restart one with another plan.
  */
 final class PlanRun {
   /** A plan with this estimated work, about 0.5 ms, uses several threads from its start. */
@@ -61,6 +63,9 @@ final class PlanRun {
   /** The rows of local data at which stages on read copies, which take fewer rounds, pay. */
   private static final long COPIED_OVERRUN_ROW_COUNT = 2_000_000;
 
+  /** The result rows of a guessed plan at which it counts as large. */
+  private static final int MAX_HELD_ROW_COUNT = 16_384;
+
   private enum State {
     NO_ROW_RETURNED,
     RETURNING_ROWS,
@@ -70,7 +75,7 @@ final class PlanRun {
   private static final class RestartException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    /** Null if the plan stays the same. */
+    /** Null if a guessed plan gives way to a measured one, or if the plan stays the same. */
     private final transient @Nullable Alternative alternative;
 
     RestartException(@Nullable Alternative alternative) {
@@ -81,6 +86,7 @@ final class PlanRun {
   private final StageCoordinator coordinator;
   private final QueryScheduler scheduler;
   private final PlanCache plans;
+  private final Supplier<PlannedQuery> measuringPlanner;
   private final QueryRequest request;
   private final RunningQuery running;
   private final QueryMemory memory;
@@ -100,6 +106,7 @@ final class PlanRun {
       QueryScheduler scheduler,
       PlannedQuery planned,
       PlanCache plans,
+      Supplier<PlannedQuery> measuringPlanner,
       QueryRequest request,
       RunningQuery running,
       QueryMemory memory) {
@@ -107,6 +114,7 @@ final class PlanRun {
     this.scheduler = scheduler;
     this.planned = planned;
     this.plans = plans;
+    this.measuringPlanner = measuringPlanner;
     this.request = request;
     this.running = running;
     this.memory = memory;
@@ -118,14 +126,7 @@ final class PlanRun {
     if (plan.limit() == 0) {
       return;
     }
-    if (plan.cost() >= BACKGROUND_PLAN_NANOS && request.readRecorder() != null) {
-      request.readRecorder().recordExpensivePlan();
-    }
-    // A SERVICE may wait for another query of the same user.
-    if (plan.cost() >= HEAVY_PLAN_NANOS && !planned.query().symbols().hasService()) {
-      running.acquireStartPermit();
-    }
-    reservePlan(plan);
+    prepareRun(plan);
     sink.startRows(running);
     try {
       runWithRestarts(sink);
@@ -135,6 +136,17 @@ final class PlanRun {
     }
   }
 
+  private void prepareRun(Plan plan) {
+    if (plan.cost() >= BACKGROUND_PLAN_NANOS && request.readRecorder() != null) {
+      request.readRecorder().recordExpensivePlan();
+    }
+    // A SERVICE may wait for another query of the same user.
+    if (plan.cost() >= HEAVY_PLAN_NANOS && !planned.query().symbols().hasService()) {
+      running.acquireStartPermit();
+    }
+    reservePlan(plan);
+  }
+
   private void runWithRestarts(ResultSink sink) {
     boolean mayAddStages = true;
     while (true) {
@@ -142,10 +154,13 @@ final class PlanRun {
         runOnce(sink, mayAddStages);
         return;
       } catch (RestartException restart) {
-        if (restart.alternative == null) {
-          mayAddStages = false;
-        } else {
+        if (restart.alternative != null) {
           replacePlan(restart.alternative);
+        } else if (planned.plan().isGuessed()) {
+          planned = measuringPlanner.get();
+          prepareRun(planned.plan());
+        } else {
+          mayAddStages = false;
         }
         state.set(State.NO_ROW_RETURNED);
         profile = profile == null ? null : new Profile();
@@ -217,7 +232,7 @@ final class PlanRun {
       long localRowCount =
           coordinator.hasCopyHolders() ? COPIED_OVERRUN_ROW_COUNT : LOCAL_OVERRUN_ROW_COUNT;
       execution.setOverrunAction(
-          isRemote ? OVERRUN_ROW_COUNT : localRowCount, this::restartIfUseful);
+          running.getProcessedRowCount() + (isRemote ? OVERRUN_ROW_COUNT : localRowCount), this::restartIfUseful);
     }
     if (stages.fragments().isEmpty() && !planned.query().symbols().hasService()) {
       execution.setSearchMonitor(
@@ -267,10 +282,25 @@ final class PlanRun {
           throw new RestartException(null);
         }
       }
+    } else if (planned.plan().isGuessed()) {
+      produceHeldRows(execution, consumer);
     } else {
       produceRows(execution, consumer);
     }
     sink.finishRows();
+  }
+
+  private void produceHeldRows(Execution execution, RowWindow.RowConsumer consumer) {
+    try (RowBuffer rows = new RowBuffer(memory, planned.query().resultSlots().length)) {
+      produceRows(
+          execution,
+          (columns, rowCount) ->
+              rows.acceptRows(columns, rowCount) && rows.getRowCount() <= MAX_HELD_ROW_COUNT);
+      if (rows.getRowCount() > MAX_HELD_ROW_COUNT) {
+        throw new RestartException(null);
+      }
+      rows.replayRows(consumer);
+    }
   }
 
   private void produceRows(Execution execution, RowWindow.RowConsumer consumer) {
@@ -295,7 +325,7 @@ final class PlanRun {
   private void restartIfUseful() {
     if (state.get() != State.NO_ROW_RETURNED) {
       coordinator.recordLargeRun(planned.plan());
-    } else if (coordinator.recordOverrun(planned)) {
+    } else if (planned.plan().isGuessed() || coordinator.recordOverrun(planned)) {
       restartUnlessStreaming(null);
     }
   }

@@ -2,7 +2,6 @@ package org.nunatak.query;
 
 import com.google.common.annotations.VisibleForTesting;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +10,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
@@ -21,7 +19,6 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.snapshot.Snapshot;
-import org.nunatak.protocol.Futures;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.LocalSource;
@@ -63,8 +60,6 @@ import org.nunatak.term.TermIds;
  * Every node needs one from its start. Failures are thrown as {@link StoreException}.
  */
 public final class QueryEngine implements AutoCloseable {
-
-  private static final Duration MEASUREMENT_TIMEOUT = Duration.ofSeconds(10);
 
   private final Gateway gateway;
   private final MemoryLimits memoryLimits;
@@ -121,7 +116,7 @@ public final class QueryEngine implements AutoCloseable {
     this.gateway = gateway;
     this.memoryLimits = memoryLimits;
     this.arrayPool = new ArrayPool(gateway.getMemory());
-    this.statistics = new Statistics(gateway.getMemory(), this::useRecentSource);
+    this.statistics = new Statistics(gateway.getMemory());
     this.scheduler =
         new QueryScheduler(
             coreCount,
@@ -235,8 +230,7 @@ public final class QueryEngine implements AutoCloseable {
       if (recorder != null) {
         recorder.startQuery(query.getQuery(), planned.bindings());
       }
-      new PlanRun(coordinator, scheduler, planned, query.getPlans(), request, running, memory)
-          .runPlan(sink);
+      createRun(query, request, planned, running, memory).runPlan(sink);
       if (recorder != null) {
         recorder.finishQuery();
       }
@@ -258,7 +252,7 @@ public final class QueryEngine implements AutoCloseable {
       long planningNanos = running.getElapsedNanos();
       long[] rowCount = {0};
       String steps =
-          new PlanRun(coordinator, scheduler, planned, query.getPlans(), request, running, memory)
+          createRun(query, request, planned, running, memory)
               .analyzePlan((_, count) -> {
                 rowCount[0] += count;
                 return true;
@@ -306,12 +300,6 @@ public final class QueryEngine implements AutoCloseable {
         snapshot.getLocalRead(), snapshot.getCopyRead(), gateway.getReadCopies(), deadline);
   }
 
-  private void useRecentSource(Consumer<StatementSource> action) {
-    try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(gateway.getKnownTimestamp()))) {
-      action.accept(openReplicaSource(snapshot, new Deadline(MEASUREMENT_TIMEOUT)));
-    }
-  }
-
   /** Returns a source whose reads do not make this node copy anything. */
   StatementSource openReplicaSource(Snapshot snapshot, Deadline deadline) {
     return openSource(snapshot.getLocalRead(), snapshot.getCopyRead(), null, deadline);
@@ -345,9 +333,8 @@ public final class QueryEngine implements AutoCloseable {
 
   private NestedRunner createRunner(RunningQuery running, QueryMemory memory) {
     return (query, request, bindings, sink) -> {
-      PlannedQuery planned = choosePlan(query, request, bindings);
-      new PlanRun(coordinator, scheduler, planned, query.getPlans(), request, running, memory)
-          .runPlan(sink);
+      PlannedQuery planned = choosePlan(query, request, bindings, !query.hasService());
+      createRun(query, request, planned, running, memory).runPlan(sink);
       running.releaseStartPermit();
     };
   }
@@ -401,28 +388,47 @@ public final class QueryEngine implements AutoCloseable {
     for (RankedSearch search : query.getQuery().symbols().getRankedSearches()) {
       planSearch(search, query, request, bindings, runner);
     }
-    return choosePlan(query, request, bindings);
+    return choosePlan(query, request, bindings, !query.hasService());
   }
 
-  private PlannedQuery choosePlan(PreparedQuery query, QueryRequest request, Bindings bindings) {
-    PlannedQuery planned = getPlan(query, bindings, bindings.source().isLocal());
+  private PlanRun createRun(
+      PreparedQuery query,
+      QueryRequest request,
+      PlannedQuery planned,
+      RunningQuery running,
+      QueryMemory memory) {
+    return new PlanRun(
+        coordinator,
+        scheduler,
+        planned,
+        query.getPlans(),
+        () -> choosePlan(query, request, planned.bindings(), false),
+        request,
+        running,
+        memory);
+  }
+
+  private PlannedQuery choosePlan(
+      PreparedQuery query, QueryRequest request, Bindings bindings, boolean mayGuess) {
+    PlannedQuery planned = getPlan(query, bindings, bindings.source().isLocal(), mayGuess);
     if (!request.hasUncommittedAdds()
         && TextPlanner.findCandidates(
             planned.plan(), query.getPlans(), bindings, textSearch, request::beginUnobservedRead)) {
-      planned = getPlan(query, bindings, bindings.source().isLocal());
+      planned = getPlan(query, bindings, bindings.source().isLocal(), mayGuess);
     }
     if (!coordinator.needsPartitionedPlan(planned.plan())) {
       return planned;
     }
-    PlannedQuery partitioned = getPlan(query, bindings, false);
+    PlannedQuery partitioned = getPlan(query, bindings, false, false);
     return coordinator.planStages(partitioned).fragments().isEmpty() ? planned : partitioned;
   }
 
-  private PlannedQuery getPlan(PreparedQuery query, Bindings bindings, boolean isLocal) {
+  private PlannedQuery getPlan(
+      PreparedQuery query, Bindings bindings, boolean isLocal, boolean mayGuess) {
     return new PlannedQuery(
         query.getAlgebra(),
         query.getQuery(),
-        query.getPlans().getPlan(bindings, isLocal, SlotSet.EMPTY),
+        query.getPlans().getPlan(bindings, isLocal, SlotSet.EMPTY, mayGuess),
         bindings);
   }
 

@@ -77,7 +77,7 @@ final class SearchReplanner implements SearchMonitor {
 
   private Optional<Alternative> findAlternative(int sourceSlot) {
     SlotSet slots = largeSearchSlots.add(sourceSlot);
-    Plan plan = plans.getPlan(bindings, bindings.source().isLocal(), slots);
+    Plan plan = plans.getPlan(bindings, bindings.source().isLocal(), slots, false);
     return plan.size().isOversized() || containsSearch(plan.pipeline(), sourceSlot)
         ? Optional.empty()
         : Optional.of(new Alternative(plan, slots));

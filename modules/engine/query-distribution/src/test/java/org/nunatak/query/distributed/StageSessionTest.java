@@ -143,7 +143,7 @@ class StageSessionTest {
         gateway,
         scheduler,
         new StageCoordinator(gateway),
-        new Statistics(gateway.getMemory(), _ -> {}),
+        new Statistics(gateway.getMemory()),
         deadline -> new QueryMemory(limits, new ArrayPool(gateway.getMemory()), deadline),
         sourceFactory,
         (_, _) -> fail("the task has started to read terms"));

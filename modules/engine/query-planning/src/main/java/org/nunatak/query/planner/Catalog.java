@@ -26,6 +26,7 @@ public final class Catalog {
    */
   public static long[] measureStore(
       Statistics statistics, StatementSource source, long typePredicate) {
+    statistics.getGraphCount(source);
     LongSet termIds = new LongLinkedOpenHashSet();
     for (long predicate : listValues(source, Prefixes.EMPTY_PREFIX)) {
       TriplePattern pattern = new TriplePattern(0, predicate, 0);

@@ -17,6 +17,7 @@ final class Measurements {
   /** The measurements that a guess has replaced, or null if the run waits for each. */
   private final @Nullable List<Consumer<StatementSource>> deferred;
 
+  private final boolean assumesUniformKeys;
   private final SlotSet largeSearchSlots;
   private int nextIndex;
 
@@ -25,7 +26,9 @@ final class Measurements {
       @Nullable StatementSource source,
       List<Double> values,
       @Nullable List<Consumer<StatementSource>> deferred,
+      boolean assumesUniformKeys,
       SlotSet largeSearchSlots) {
+    this.assumesUniformKeys = assumesUniformKeys;
     this.largeSearchSlots = largeSearchSlots;
     this.statistics = statistics;
     this.source = source;
@@ -34,20 +37,27 @@ final class Measurements {
   }
 
   /**
-   * Measures on {@code source} and appends each result to {@code values}. Unless {@code deferred}
-   * is null, it receives the selectivities that are not cached, and the run uses guesses.
+   * Measures on {@code source} and appends each result to {@code inputs}. Unless {@code deferred}
+   * is null, it receives the selectivities that the run guesses: all if it assumes uniform keys,
+   * and otherwise those that are not cached.
    */
   static Measurements recordValues(
       Statistics statistics,
       StatementSource source,
-      List<Double> values,
+      PlanInputs inputs,
       @Nullable List<Consumer<StatementSource>> deferred,
       SlotSet largeSearchSlots) {
-    return new Measurements(statistics, source, values, deferred, largeSearchSlots);
+    return new Measurements(
+        statistics,
+        source,
+        inputs.measurements(),
+        deferred,
+        inputs.assumesUniformKeys(),
+        largeSearchSlots);
   }
 
   static Measurements replayValues(Statistics statistics, List<Double> values) {
-    return new Measurements(statistics, null, values, null, SlotSet.EMPTY);
+    return new Measurements(statistics, null, values, null, false, SlotSet.EMPTY);
   }
 
   double getValue(ToDoubleBiFunction<Statistics, StatementSource> measurement) {
@@ -87,8 +97,9 @@ final class Measurements {
       if (deferred == null
           || (origin == null
               ? statistics.hasDistinctCount(measured, target, position)
-              : statistics.hasJoinSelectivity(
-                  measured, origin, originPosition, target, position))) {
+              : !assumesUniformKeys
+                  && statistics.hasJoinSelectivity(
+                      measured, origin, originPosition, target, position))) {
         return measurement.applyAsDouble(measured);
       }
       deferred.add(later -> {

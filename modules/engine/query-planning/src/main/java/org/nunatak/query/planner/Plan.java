@@ -17,4 +17,12 @@ public record Plan(
     double totalCost,
     int batchRowLimit,
     PlanSize size,
-    PlanInputs inputs) {}
+    PlanInputs inputs) {
+  /**
+   * Returns whether the plan is for the typical run of a short query, which meets no hub. A run
+   * that proves large must start again with measured join sizes. See journal/guessed-plans.md.
+   */
+  public boolean isGuessed() {
+    return inputs.assumesUniformKeys() && !inputs.measurements().isEmpty();
+  }
+}

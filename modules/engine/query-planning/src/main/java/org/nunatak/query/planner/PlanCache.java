@@ -6,13 +6,11 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.DeepStack;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.LogicalQuery;
@@ -50,14 +48,7 @@ public final class PlanCache {
   /** Better statistics can lead the search to other joins, so it is repeated this often at most. */
   private static final int MAX_GUESSING_RUN_COUNT = 3;
 
-  /** {@code refinement} measures what the plan has guessed, and the entry lasts until it ends. */
-  private record Entry(
-      DerivedValues.Entry<Plan> plan, long createdNanos, @Nullable Future<?> refinement) {
-    boolean isCurrent(long nowNanos) {
-      return nowNanos - createdNanos <= PLAN_LIFETIME_NANOS
-          && (refinement == null || !refinement.isDone());
-    }
-  }
+  private record Entry(DerivedValues.Entry<Plan> plan, long createdNanos) {}
 
   private final LogicalQuery query;
   private final Statistics statistics;
@@ -97,12 +88,17 @@ public final class PlanCache {
    * @param isLocal whether the plan is for a node that serves all statements
    * @param largeSearchSlots the source slots of the path searches that have exceeded their
    *     estimates
+   * @param mayGuess whether the caller can replace a {@link Plan#isGuessed} plan that proves large
    */
-  public Plan getPlan(Bindings bindings, boolean isLocal, SlotSet largeSearchSlots) {
+  public Plan getPlan(
+      Bindings bindings, boolean isLocal, SlotSet largeSearchSlots, boolean mayGuess) {
+    boolean defersMeasurements =
+        !bindings.source().isLocal() && patternCount <= MAX_ORDINARY_PATTERN_COUNT;
+    boolean startsWithGuess = mayGuess && defersMeasurements;
     long now = System.nanoTime();
     QuadEstimate[] estimates = estimator.estimateQuads(bindings, now);
     LongArrayList key = new LongArrayList(estimates.length + 3);
-    key.add(isLocal ? 1 : 0);
+    key.add((isLocal ? 1 : 0) | (startsWithGuess ? 2 : 0));
     int[] searchSlots = largeSearchSlots.toArray();
     key.add(searchSlots.length);
     for (int slot : searchSlots) {
@@ -117,36 +113,34 @@ public final class PlanCache {
       }
     }
     Entry entry = entries.get(key);
-    Plan cached = entry != null && entry.isCurrent(now) ? entry.plan.getValue() : null;
+    Plan cached =
+        entry != null && now - entry.createdNanos <= PLAN_LIFETIME_NANOS
+            ? entry.plan.getValue()
+            : null;
     if (cached != null) {
       return cached;
     }
     Deadline deadline = bindings.terms().getDeadline();
-    for (int runCount = 0; ; runCount++) {
+    for (int runCount = startsWithGuess ? 0 : 1; ; runCount++) {
       PlanInputs inputs =
-          new PlanInputs(List.of(estimates), isLocal, heapByteLimit, new ArrayList<>());
+          new PlanInputs(
+              List.of(estimates), isLocal, runCount == 0, heapByteLimit, new ArrayList<>());
       List<Consumer<StatementSource>> deferred = new ArrayList<>();
-      boolean mayGuess =
-          !bindings.source().isLocal()
-              && runCount < MAX_GUESSING_RUN_COUNT
-              && patternCount <= MAX_ORDINARY_PATTERN_COUNT;
       Measurements measurements =
           Measurements.recordValues(
               statistics,
               bindings.source(),
-              inputs.measurements(),
-              mayGuess ? deferred : null,
+              inputs,
+              defersMeasurements && runCount <= MAX_GUESSING_RUN_COUNT ? deferred : null,
               largeSearchSlots);
       Plan plan;
       try (MemoryAccount memory = deadline.getMemory().openChild("its plan", heapByteLimit)) {
         plan = createPlan(inputs, measurements, deadline, memory::reserveBytes);
       }
-      if (deferred.isEmpty() || plan.totalCost() <= MAX_GUESSED_PLAN_NANOS) {
-        Future<?> refinement =
-            deferred.isEmpty() ? null : statistics.getRunner().runInBackground(deferred);
+      if (inputs.assumesUniformKeys() ? plan.totalCost() <= MAX_GUESSED_PLAN_NANOS : deferred.isEmpty()) {
         // Keeping the plan of a shape that never recurs costs the collector more than planning.
         if (hasPlanned || patternCount > MAX_REPLANNED_PATTERN_COUNT) {
-          addPlan(key, plan, refinement, deadline.getMemory().getNode().getDerivedValues());
+          addPlan(key, plan, deadline.getMemory().getNode().getDerivedValues());
         }
         hasPlanned = true;
         return plan;
@@ -155,15 +149,12 @@ public final class PlanCache {
     }
   }
 
-  private void addPlan(
-      LongArrayList key, Plan plan, @Nullable Future<?> refinement, DerivedValues values) {
+  private void addPlan(LongArrayList key, Plan plan, DerivedValues values) {
     if (entries.size() >= MAX_PLAN_COUNT
         || entries.size() * plan.size().planBytes() > MAX_CACHED_PLAN_BYTES) {
       entries.remove(entries.keySet().stream().findAny().orElse(key));
     }
-    entries.put(
-        key,
-        new Entry(values.addValue(plan, plan.size().planBytes()), System.nanoTime(), refinement));
+    entries.put(key, new Entry(values.addValue(plan, plan.size().planBytes()), System.nanoTime()));
   }
 
   /**

@@ -8,10 +8,15 @@ import java.util.List;
  *
  * @param estimates the size of each triple pattern, in the order of {@code Patterns.visitQuads}
  * @param isLocal whether the plan is for a node that serves all statements
+ * @param assumesUniformKeys whether each join key counts as having the mean number of matches
  * @param measurements the results of the {@link Measurements}, in the order of their requests
  */
 public record PlanInputs(
-    List<QuadEstimate> estimates, boolean isLocal, long heapByteLimit, List<Double> measurements) {
+    List<QuadEstimate> estimates,
+    boolean isLocal,
+    boolean assumesUniformKeys,
+    long heapByteLimit,
+    List<Double> measurements) {
   /** Returns the estimated statements that match the triple pattern {@code quadIndex}. */
   public long getRowCount(int quadIndex) {
     return estimates.get(quadIndex).rowCount();

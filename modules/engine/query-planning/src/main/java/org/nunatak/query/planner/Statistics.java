@@ -63,10 +63,8 @@ public final class Statistics {
   private final AccountedCache<JoinKey, Double> selectivities;
   private final AccountedCache<Column, Double> distinctCounts;
   private final AccountedCache<Long, Double> rowsPerObjectByPredicate;
-  private final MeasurementRunner runner;
 
-  public Statistics(NodeMemory memory, MeasurementRunner.SourceProvider sources) {
-    runner = new MeasurementRunner(sources);
+  public Statistics(NodeMemory memory) {
     rowsPerObjectByPredicate = createCache(memory, 1 << 20, 0);
     rowCounts = new RowCounts(memory);
     samples = createCache(memory, 3 << 20, COLUMN_BYTES + SAMPLE_SIZE * Long.BYTES);
@@ -82,10 +80,6 @@ public final class Statistics {
   /** Replaces the cached count of {@code pattern} with a current one. */
   void refreshRowCount(StatementSource source, TriplePattern pattern) {
     Futures.await(rowCounts.measureRowCount(source, getKeys(pattern), false));
-  }
-
-  MeasurementRunner getRunner() {
-    return runner;
   }
 
   /** Returns a recent estimate of the statements in the named graph {@code graph}. */
