@@ -232,7 +232,8 @@ final class PlanRun {
       long localRowCount =
           coordinator.hasCopyHolders() ? COPIED_OVERRUN_ROW_COUNT : LOCAL_OVERRUN_ROW_COUNT;
       execution.setOverrunAction(
-          running.getProcessedRowCount() + (isRemote ? OVERRUN_ROW_COUNT : localRowCount), this::restartIfUseful);
+          running.getProcessedRowCount() + (isRemote ? OVERRUN_ROW_COUNT : localRowCount),
+          this::restartIfUseful);
     }
     if (stages.fragments().isEmpty() && !planned.query().symbols().hasService()) {
       execution.setSearchMonitor(

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -340,6 +341,23 @@ class RemoteReadTest {
         List.of(createItem(77)),
         request -> trace.traceRequest(() -> cluster.getEngine().explainQuery(query, request)));
     assertThat(sumRounds(trace, "query.")).as(trace.formatSummary()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void manyEmptyPatternsAreCountedInOneRound() {
+    // The items exist as terms, but are the predicate of no statement.
+    String branches =
+        IntStream.range(0, 40)
+            .mapToObj("{ ?key :item%d ?o . ?o :item7 ?x }"::formatted)
+            .collect(Collectors.joining(" UNION "));
+    PreparedQuery query = cluster.prepareQuery("SELECT * { %s }".formatted(branches), "key");
+    for (int run = 0; run < 3; run++) {
+      RoundTrace trace = new RoundTrace();
+      cluster.runRequest(
+          List.of(createItem(77)),
+          request -> trace.traceRequest(() -> cluster.getEngine().explainQuery(query, request)));
+      assertThat(sumRounds(trace, "query.estimate")).as(trace.formatSummary()).isZero();
+    }
   }
 
   @Test

@@ -75,7 +75,7 @@ final class Measurements {
   /** Returns the number of named graphs. A guess is high, so that no plan visits each of many. */
   double getGraphCount() {
     return getValue((_, measured) -> {
-      if (deferred == null || statistics.hasGraphCount()) {
+      if (deferred == null || statistics.hasGraphCount(measured)) {
         return statistics.getGraphCount(measured);
       }
       deferred.add(statistics::getGraphCount);

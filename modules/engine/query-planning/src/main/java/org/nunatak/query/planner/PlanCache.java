@@ -137,7 +137,9 @@ public final class PlanCache {
       try (MemoryAccount memory = deadline.getMemory().openChild("its plan", heapByteLimit)) {
         plan = createPlan(inputs, measurements, deadline, memory::reserveBytes);
       }
-      if (inputs.assumesUniformKeys() ? plan.totalCost() <= MAX_GUESSED_PLAN_NANOS : deferred.isEmpty()) {
+      if (inputs.assumesUniformKeys()
+          ? plan.totalCost() <= MAX_GUESSED_PLAN_NANOS
+          : deferred.isEmpty()) {
         // Keeping the plan of a shape that never recurs costs the collector more than planning.
         if (hasPlanned || patternCount > MAX_REPLANNED_PATTERN_COUNT) {
           addPlan(key, plan, deadline.getMemory().getNode().getDerivedValues());

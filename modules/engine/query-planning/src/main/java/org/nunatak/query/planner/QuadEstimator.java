@@ -75,8 +75,10 @@ final class QuadEstimator {
     QuadEstimate[] estimates = new QuadEstimate[quads.size()];
     long minRowCount = Long.MAX_VALUE;
     boolean mayPredict = !bindings.source().isLocal() && hasObviousStart(bindings);
-    if (!bindings.source().isLocal() && !mayPredict) {
-      prefetchRowCounts(bindings, statistics.startPrefetch());
+    if (mayPredict) {
+      prefetchGeneralRowCounts(bindings, fixed);
+    } else if (!bindings.source().isLocal()) {
+      prefetchRowCounts(bindings, statistics.startPrefetch(bindings.source()));
     }
     for (int i = 0; i < estimates.length; i++) {
       QuadEstimate known = fixed[i];
@@ -125,7 +127,7 @@ final class QuadEstimator {
 
   /** Fetches in one round what the estimates and a first plan need. */
   private void prefetchStatistics(Bindings bindings) {
-    Statistics.Prefetch prefetch = statistics.startPrefetch();
+    Statistics.Prefetch prefetch = statistics.startPrefetch(bindings.source());
     for (int i = 0; i < quads.size(); i++) {
       Pattern.Quad quad = quads.get(i);
       TriplePattern general =
@@ -152,7 +154,19 @@ final class QuadEstimator {
         prefetch.addGraphRowCount(bindings.getConstant(graph));
       }
     }
-    prefetch.runMeasurements(bindings.source());
+    prefetch.runMeasurements();
+  }
+
+  /** Each run counts the empty patterns again, of which inference can add hundreds. */
+  private void prefetchGeneralRowCounts(Bindings bindings, @Nullable QuadEstimate[] fixed) {
+    Statistics.Prefetch prefetch = statistics.startPrefetch(bindings.source());
+    for (int i = 0; i < fixed.length; i++) {
+      if (fixed[i] == null) {
+        prefetch.addRowCount(
+            removeParameters(TriplePattern.of(quads.get(i), bindings.constants()), parameterMasks[i]));
+      }
+    }
+    prefetch.runMeasurements();
   }
 
   private static TriplePattern removeParameters(TriplePattern pattern, int parameterMask) {

@@ -1,5 +1,7 @@
 package org.nunatak.query.planner;
 
+import java.lang.ref.WeakReference;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,9 @@ final class RowCounts {
   /** The keys in sorted, disjoint {@code intervals}. */
   record KeySet(IndexOrder order, List<KeyInterval> intervals) {}
 
-  private record Entry(long rowCount, long measuredNanos, AtomicLong lastRequestNanos) {}
+  /** {@code owner} is the only source for which the count is valid, if there is one. */
+  private record Entry(
+      long rowCount, long measuredNanos, AtomicLong lastRequestNanos, @Nullable WeakReference<StatementSource> owner) {}
 
   private final AccountedCache<KeySet, Entry> entries;
 
@@ -45,16 +49,24 @@ final class RowCounts {
   }
 
   /** Returns a count of data on other nodes if it is cached, or else -1. */
-  long findRowCount(KeySet keys) {
-    Entry entry = entries.findValue(keys);
+  long findRowCount(StatementSource source, KeySet keys) {
+    Entry entry = findEntry(source, keys);
     return entry == null || System.nanoTime() - entry.measuredNanos > MAX_AGE_NANOS
         ? -1
         : entry.rowCount;
   }
 
-  /** Returns the count, which is incomplete only if it has to come from another node. */
-  CompletableFuture<Long> requestRowCount(StatementSource source, KeySet keys, boolean cachesZero) {
+  private @Nullable Entry findEntry(StatementSource source, KeySet keys) {
     Entry entry = entries.findValue(keys);
+    return entry != null && (entry.owner == null || entry.owner.refersTo(source)) ? entry : null;
+  }
+
+  /**
+   * Returns the count, which is incomplete only if it has to come from another node. Without {@code
+   * cachesZero}, only the query of {@code source} reuses a count of zero.
+   */
+  CompletableFuture<Long> requestRowCount(StatementSource source, KeySet keys, boolean cachesZero) {
+    Entry entry = findEntry(source, keys);
     long nowNanos = System.nanoTime();
     if (entry == null
         || nowNanos - entry.measuredNanos > (source.isLocal() ? LIFETIME_NANOS : MAX_AGE_NANOS)) {
@@ -75,12 +87,9 @@ final class RowCounts {
     return source
         .requestRowCount(keys.order, keys.intervals)
         .thenApply(rowCount -> {
-          if (rowCount > 0 || cachesZero) {
-            long nowNanos = System.nanoTime();
-            entries.putValue(keys, new Entry(rowCount, nowNanos, new AtomicLong(nowNanos)));
-          } else {
-            entries.removeValue(keys);
-          }
+          long nowNanos = System.nanoTime();
+          WeakReference<StatementSource> owner = rowCount > 0 || cachesZero ? null : new WeakReference<>(source);
+          entries.putValue(keys, new Entry(rowCount, nowNanos, new AtomicLong(nowNanos), owner));
           return rowCount;
         });
   }

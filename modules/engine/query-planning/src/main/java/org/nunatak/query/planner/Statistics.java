@@ -90,8 +90,8 @@ public final class Statistics {
         : Futures.await(rowCounts.requestRowCount(source, keys, false));
   }
 
-  Prefetch startPrefetch() {
-    return new Prefetch();
+  Prefetch startPrefetch(StatementSource source) {
+    return new Prefetch(source);
   }
 
   /** Collects the statistics that are not cached and depend on no other, for one round. */
@@ -101,16 +101,22 @@ public final class Statistics {
     /** These cache results together with row counts, once those have arrived too. */
     private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
 
+    private final StatementSource source;
+
+    private Prefetch(StatementSource source) {
+      this.source = source;
+    }
+
     void addRowCount(TriplePattern pattern) {
       RowCounts.KeySet keys = getKeys(pattern);
-      if (!pattern.isUnsatisfiable() && rowCounts.findRowCount(keys) < 0) {
-        measurementsByKey.put(keys, source -> getRowCount(source, pattern));
+      if (!pattern.isUnsatisfiable() && rowCounts.findRowCount(source, keys) < 0) {
+        measurementsByKey.put(keys, _ -> getRowCount(source, pattern));
       }
     }
 
     void addGraphRowCount(long graph) {
-      if (rowCounts.findRowCount(getGraphKeys(graph)) < 0) {
-        measurementsByKey.put(getGraphKeys(graph), source -> getGraphRowCount(source, graph));
+      if (rowCounts.findRowCount(source, getGraphKeys(graph)) < 0) {
+        measurementsByKey.put(getGraphKeys(graph), _ -> getGraphRowCount(source, graph));
       }
     }
 
@@ -120,7 +126,7 @@ public final class Statistics {
           && rowsPerObjectByPredicate.findValue(pattern.predicate()) == null) {
         measurementsByKey.put(
             pattern.predicate(),
-            source -> {
+            _ -> {
               long objectCount = source.estimateObjectCount(pattern.predicate());
               completions.add(() -> getRowsPerObject(source, pattern, () -> objectCount));
             });
@@ -128,12 +134,12 @@ public final class Statistics {
     }
 
     void addSample(TriplePattern pattern, int position) {
-      long rowCount = rowCounts.findRowCount(getKeys(pattern));
+      long rowCount = rowCounts.findRowCount(source, getKeys(pattern));
       Column column = new Column(pattern, getSizeClass(rowCount), position);
       if (!pattern.isUnsatisfiable() && samples.findValue(column) == null) {
         measurementsByKey.put(
             column,
-            source -> {
+            _ -> {
               long[] sample = measureSample(source, pattern, position);
               completions.add(
                   () -> samples.putValue(createColumn(source, pattern, position), sample));
@@ -145,7 +151,7 @@ public final class Statistics {
       return measurementsByKey.isEmpty();
     }
 
-    void runMeasurements(StatementSource source) {
+    void runMeasurements() {
       MeasurementRunner.runConcurrently(List.copyOf(measurementsByKey.values()), source);
       completions.forEach(Runnable::run);
     }
@@ -259,7 +265,7 @@ public final class Statistics {
    * {@code position}: a constant that is not frequent in the sample gets the average.
    */
   long predictRowCount(StatementSource source, TriplePattern pattern, int position) {
-    long cachedCount = rowCounts.findRowCount(getKeys(pattern));
+    long cachedCount = rowCounts.findRowCount(source, getKeys(pattern));
     if (cachedCount > 0) {
       return cachedCount;
     }
@@ -347,8 +353,8 @@ public final class Statistics {
         });
   }
 
-  boolean hasGraphCount() {
-    long rowCount = rowCounts.findRowCount(getKeys(ALL_STATEMENTS));
+  boolean hasGraphCount(StatementSource source) {
+    long rowCount = rowCounts.findRowCount(source, getKeys(ALL_STATEMENTS));
     return rowCount >= 0
         && distinctCounts.findValue(
                 new Column(ALL_STATEMENTS, getSizeClass(rowCount), AccessPath.NO_POSITION))
