@@ -65,6 +65,8 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 ## Queries
 
 - [Request parsing](request-parsing.md)
+- [The cost of a new query shape](new-shapes.md)
+- [Plans for the typical run](guessed-plans.md)
 - [Query planning: sampled joins, and plans cached by magnitude](query-planning.md)
 - [Query execution: pipelines, scoping and join methods](query-execution.md)
 - [Protecting short queries from long ones](query-scheduling.md)

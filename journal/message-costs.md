@@ -66,3 +66,18 @@ Count messages, and choose fast machines. All other costs together are a quarter
 | UDP | 5% of the CPU time of calls, none in latency | Rejected: it needs its own retransmission and encryption |
 | Encrypting on the sender's thread | One hand-off per call: 4% of its CPU time (estimate) | Not built again |
 | BoringSSL between nodes | In one process, three alternating runs: a node's first 2,000 calls cost 196 to 225 us in place of 301 to 367, and a megabyte 1.6 to 1.8 ms in place of 2.4 to 2.5. Warm calls are equal within the noise | **Chosen.** Netty falls back to the JDK on other platforms |
+
+## Snapshot probes
+
+They are 3.1 calls per query at 4,000 queries/s, and 0.25 at the peak, where relays batch them. On 48 machines they delayed 4 to 9% of the queries by over 1 ms, and 0.2 to 0.8% by over 8; the rest is hidden behind the reads.
+No way to share them pays at the working day's rate. These are estimates from the costs above, and none was built:
+
+| Option | Messages per query, now 6.2 | Cost |
+|---|---|---|
+| Wait up to 3 ms for the node's next query | 4.7, since a node gets one per 11 ms | 3 ms later |
+| Ask the relay, as at the peak | 4.5 | One more round trip, which a third of the queries would wait for |
+| Ask one follower, which batches its probes of two others | 2.5 | The same, and one machine handles 11,000 messages/s |
+| A chain through three followers | 4 | Four hops in place of two |
+| Ride on progress reports and the log stream | 0 | 15 to 20 ms |
+
+The best of them saves 3 of 384 cores, mostly on dedicated voters that are otherwise idle.

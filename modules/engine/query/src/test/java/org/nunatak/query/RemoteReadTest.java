@@ -6,13 +6,14 @@ import com.google.common.collect.HashMultiset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -341,6 +342,23 @@ class RemoteReadTest {
         List.of(createItem(77)),
         request -> trace.traceRequest(() -> cluster.getEngine().explainQuery(query, request)));
     assertThat(sumRounds(trace, "query.")).as(trace.formatSummary()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void aGuessedPlanThatProvesLargeReturnsEachRowOnce() {
+    String factors =
+        IntStream.range(0, 30).mapToObj(Integer::toString).collect(Collectors.joining(" "));
+    // Each class has 706 items, and the planner expects two.
+    cluster.setRowCountDistortion(rowCount -> Math.min(rowCount, 34));
+    try {
+      assertAgreesWithJena(
+          "SELECT * { :item5 :type ?c . ?x :type ?c VALUES ?n { %s } }".formatted(factors));
+      String pairs =
+          "SELECT (COUNT(DISTINCT ?z) AS ?n) (COUNT(?x) AS ?m) { :item5 :type ?c . ?x :type ?c . ?y :type ?c . ?y :parent ?z FILTER(?x != ?z) }";
+      assertThat(cluster.analyzeQuery(pairs)).contains("Gather");
+    } finally {
+      cluster.setRowCountDistortion(LongUnaryOperator.identity());
+    }
   }
 
   @Test

@@ -163,7 +163,8 @@ final class QuadEstimator {
     for (int i = 0; i < fixed.length; i++) {
       if (fixed[i] == null) {
         prefetch.addRowCount(
-            removeParameters(TriplePattern.of(quads.get(i), bindings.constants()), parameterMasks[i]));
+            removeParameters(
+                TriplePattern.of(quads.get(i), bindings.constants()), parameterMasks[i]));
       }
     }
     prefetch.runMeasurements();

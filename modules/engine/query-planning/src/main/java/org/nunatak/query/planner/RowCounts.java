@@ -1,11 +1,11 @@
 package org.nunatak.query.planner;
 
 import java.lang.ref.WeakReference;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.runtime.memory.AccountedCache;
@@ -35,7 +35,10 @@ final class RowCounts {
 
   /** {@code owner} is the only source for which the count is valid, if there is one. */
   private record Entry(
-      long rowCount, long measuredNanos, AtomicLong lastRequestNanos, @Nullable WeakReference<StatementSource> owner) {}
+      long rowCount,
+      long measuredNanos,
+      AtomicLong lastRequestNanos,
+      @Nullable WeakReference<StatementSource> owner) {}
 
   private final AccountedCache<KeySet, Entry> entries;
 
@@ -88,7 +91,8 @@ final class RowCounts {
         .requestRowCount(keys.order, keys.intervals)
         .thenApply(rowCount -> {
           long nowNanos = System.nanoTime();
-          WeakReference<StatementSource> owner = rowCount > 0 || cachesZero ? null : new WeakReference<>(source);
+          WeakReference<StatementSource> owner =
+              rowCount > 0 || cachesZero ? null : new WeakReference<>(source);
           entries.putValue(keys, new Entry(rowCount, nowNanos, new AtomicLong(nowNanos), owner));
           return rowCount;
         });
