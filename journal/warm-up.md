@@ -39,3 +39,22 @@ not part of the workload. Other durations, and machines with few cores, were not
 Making every tenth query a scan with a join and an aggregate did not help. The first pass of Sparqloscope on 20 million triples took 17.6 and 15.3 s
 of CPU time outside the compilers, against 15.5 and 18.0 s without those queries, and about 9 s warm. It was not kept.
 Eleven different large queries later saved about a sixth; see [weighted-rows.md](weighted-rows.md#first-pass).
+
+## Beside the node, from 0.6.0
+
+At full size a restarted node took 28 to 37 s to listen, of which 22 were the warm-up, and its ranges had no slack meanwhile. So the option that was rejected above is now the design.
+Its objection, that the node would serve cold, has gone with [node speeds](node-speed.md): a node reports how much of its warm-up remains, and the leader lists it as slow while most others are further.
+Reads, stages, relays, log sources and the load balancer then all avoid it by one measure, which replaced the readers' own ramp by uptime. Commits need only the two warm replicas.
+
+- The workload has a quarter of the cores as clients, since the compilers limit it. Its cluster has about 80 MB of live heap, for which the node reserves 128 MiB.
+- Its log events are dropped by an inheritable thread-local flag. Before, all logging was suspended.
+- On a starved machine the workload had not begun when its 20 s were over, so the period also lasts until each query shape has run once.
+- An empty node on a network address now warms up too. On 48 machines that took 5.7 cores per node for the 30 s of the start.
+
+**A new cluster's first queries** then had a p99 of 938 ms in the first 10 s, against 4,000 in 0.5.0 with another driver and 12 times the data; one run each. The nodes' own histograms show 1.1% of the
+executions above 128 ms, and none above 512. So most of that time precedes the handler. We suspect the cold driver, whose 550 clients also open TLS connections to random nodes.
+The workload now reconnects after an eighth of its requests, and has a relay. The gain of neither was measured.
+
+**The start itself** takes 2.2 s of CPU time on its critical path, of which 1.2 load and link classes, besides the launcher's JVM and the touching of the heap. Opening a replica of 40 million triples (540 MB)
+took 0.17 s, against 0.10 for 2 million, which suggests 2 s at 15 GB. A log voter also scans its retained log, and a killed node replays up to a minute of its write-ahead log.
+The time until a node acknowledges was not measured at full size; its log now has these phases. If it exceeds 6 s, open the segments in parallel in `RecoveredFiles`, and the log beside the replica.

@@ -34,7 +34,7 @@ import org.nunatak.server.settings.SharedSettings;
  * compiled code with the node of this process.
  */
 final class SyntheticWorkload {
-  /** One node more than there are replicas, so that some reads are remote. */
+  /** One more than there are replicas and voters, so some reads are remote and a relay exists. */
   private static final int NODE_COUNT = 4;
 
   /** The compilers limit the warm-up, and the node beside it needs cores too. */
@@ -74,7 +74,8 @@ final class SyntheticWorkload {
     long endNanos = System.nanoTime() + duration.toNanos();
     try {
       Map<String, String> values =
-          new HashMap<>(Map.of("balancing", "false", "shutdown-timeout", "1ms"));
+          new HashMap<>(
+              Map.of("balancing", "false", "shutdown-timeout", "1ms", "relay-threshold", "3"));
       WarmUpClient client = new WarmUpClient(null, null);
       if (nodeSettings.credentialsDirectory != null) {
         ClusterCredentials credentials =

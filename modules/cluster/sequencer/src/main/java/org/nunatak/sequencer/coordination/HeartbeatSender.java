@@ -39,7 +39,7 @@ public final class HeartbeatSender {
   private static final Duration SILENT_MEMBER_INTERVAL = Duration.ofSeconds(1);
 
   /** A change of a relay costs its members two handshakes each, so a slightly slow one stays. */
-  private static final double MIN_RELAY_SPEED = 0.75;
+  private static final double MIN_RELAY_SPEED = 0.6;
 
   /** How often the groups follow changes of the range map. */
   private static final Duration REGROUPING_INTERVAL = Duration.ofSeconds(2);

@@ -18,7 +18,7 @@ public final class SlowNodeDetector {
   /** A node is slow from this excess over the median delay, until it is below half of that. */
   private static final double EXCESS_RATIO = 0.5;
 
-  private static final double EXCESS_MARGIN_NANOS = 1e6;
+  private static final double EXCESS_MARGIN_NANOS = 0.5e6;
 
   /**
    * Unreachable, cold and slow nodes together are at most one of this many, because a cluster is
@@ -32,8 +32,11 @@ public final class SlowNodeDetector {
   /** A delay rises at once and falls at this rate, because an avoided node looks faster. */
   private static final double DELAY_HALF_LIFE_NANOS = 3e9;
 
-  /** What a hop of a request takes besides the delay. It scales delays to speeds. */
-  private static final double WORK_NANOS = 5e6;
+  /**
+   * Scales delays to speeds. With it, a speed is about the share of CPU time that a contended host
+   * still grants.
+   */
+  private static final double WORK_NANOS = 2e6;
 
   private static final double MIN_SPEED = 0.1;
 
@@ -43,7 +46,7 @@ public final class SlowNodeDetector {
   /** A leader has more work than a follower, and a handover stalls all requests. */
   private static final int LEADER_DELAY_RATIO = 2;
 
-  private static final long LEADER_MARGIN_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long LEADER_MARGIN_NANOS = Duration.ofMillis(2).toNanos();
   private static final Duration SLOW_LEADER_TIMEOUT = Duration.ofMillis(1500);
 
   private Map<Long, Long> reportedNanosByNode = Map.of();

@@ -28,7 +28,7 @@ final class SlowNodeDetectorTest {
     reportDelays(Duration.ZERO, 1, 1, 1, 1, 1, 1, 10, 25, 20, 15);
 
     assertThat(detector.getSlowNodes()).containsOnlyKeys(7L, 8L, 9L);
-    assertThat(detector.getSlowNodes().get(7L)).isCloseTo(0.2, within(0.001));
+    assertThat(detector.getSlowNodes().get(7L)).isCloseTo(1 / 9.0, within(0.001));
 
     detector.updateWarmUps(Map.of(0L, 1.0, 1L, 0.0, 2L, 0.0));
     reportDelays(Duration.ZERO, 1, 1, 1, 1, 1, 1, 10, 25, 20, 15);
@@ -45,12 +45,12 @@ final class SlowNodeDetectorTest {
 
   @Test
   void aSlowNodeStaysSoUntilItHasLongBeenWellBelowTheLimit() {
-    reportDelays(Duration.ZERO, 2, 2, 3.5);
+    reportDelays(Duration.ZERO, 2, 2, 3);
     assertThat(detector.isSlow(2)).isFalse();
     reportDelays(Duration.ofSeconds(1), 2, 2, 20);
     reportDelays(Duration.ofSeconds(5), 2, 2, 2);
     assertThat(detector.isSlow(2)).isTrue();
-    reportDelays(Duration.ofMinutes(1), 2, 2, 3.5);
+    reportDelays(Duration.ofMinutes(1), 2, 2, 3);
     assertThat(detector.isSlow(2)).isTrue();
     reportDelays(Duration.ofSeconds(1), 2, 2, 2);
     assertThat(detector.isSlow(2)).isFalse();
