@@ -41,8 +41,11 @@ public enum WorkClass {
   /** Building the terms of SPO rows. Its time includes waiting for the lexicon's replicas. */
   ROW_TERMS(0.25, 2),
 
-  /** Rows that the stages of long queries send to each other. A stage's first 16 MB do not wait. */
-  EXCHANGE(0.5, 8, Duration.ofMillis(250)),
+  /**
+   * Rows that the stages of long queries send. Short messages queue behind a burst, of 3 MB at the
+   * guarantee.
+   */
+  EXCHANGE(0.5, 8),
 
   /** Backups, exports and the archive. */
   BACKUP(0.25, 2),
