@@ -41,6 +41,8 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Dedicated relays](dedicated-relays.md)
 - [The hops of a commit](commit-hops.md)
 - [Delivering each round while the log replicates it](tentative-delivery.md)
+- [A filter of all terms on the leader](term-filter.md)
+- [One state machine for a commit](commit-machine.md)
 - [Commits on machines that stall](commit-stalls.md)
 - [The load of the leader and the relays](leader-load.md)
 - [Hot subjects on 12 nodes](hot-subjects.md)

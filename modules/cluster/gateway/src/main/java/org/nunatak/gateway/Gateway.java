@@ -100,7 +100,14 @@ public interface Gateway {
       Transaction transaction, @Nullable EarlyLookup earlyLookup, Deadline deadline);
 
   /** Starts to look up the terms of a later commit, or returns null if they need interning. */
-  @Nullable EarlyLookup startEarlyLookup(TermBatch terms);
+  default @Nullable EarlyLookup startEarlyLookup(TermBatch terms) {
+    return startEarlyLookup(terms, new long[0], new long[0]);
+  }
+
+  /**
+   * Like the other form, but leaves to the leader the terms that are probably new in these quads.
+   */
+  @Nullable EarlyLookup startEarlyLookup(TermBatch terms, long[] adds, long[] retractions);
 
   /**
    * Keeps an idempotency key from expiring for this node, until the result is cancelled. Meanwhile

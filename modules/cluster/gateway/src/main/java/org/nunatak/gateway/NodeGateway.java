@@ -21,6 +21,7 @@ import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.BlockingDictionary;
 import org.nunatak.gateway.dictionary.ClusterTermResolver;
 import org.nunatak.gateway.dictionary.EarlyLookup;
+import org.nunatak.gateway.dictionary.TermFilterBuilder;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.read.QuadPageService;
@@ -41,6 +42,7 @@ import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.protocol.Retrier;
 import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TermFilter;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -69,6 +71,7 @@ public final class NodeGateway implements Gateway {
   private final QuadPages quadPages;
   private final ReadCopies copies;
   private final ClusterTermResolver resolver;
+  private final TermFilterBuilder termFilters;
   private final TermDictionary dictionary;
   private final Committer committer;
   private final TransactionService transactions;
@@ -117,6 +120,7 @@ public final class NodeGateway implements Gateway {
     quadPages = new QuadPageService(context, reader);
     copies = copyFactory.apply(reader);
     resolver = new ClusterTermResolver(context, reader, termCacheBytes);
+    termFilters = new TermFilterBuilder(context, reader);
     dictionary = new BlockingDictionary(resolver);
     committer = new Committer(context, reader, resolver, snapshots);
     updateQueues = new UpdateQueues(context);
@@ -218,8 +222,13 @@ public final class NodeGateway implements Gateway {
   }
 
   @Override
-  public @Nullable EarlyLookup startEarlyLookup(TermBatch terms) {
-    return resolver.getEncoder().startEarlyLookup(terms);
+  public @Nullable EarlyLookup startEarlyLookup(TermBatch terms, long[] adds, long[] retractions) {
+    return resolver.getEncoder().startEarlyLookup(terms, adds, retractions);
+  }
+
+  /** See {@link TermFilterBuilder#getFilter}. */
+  public @Nullable TermFilter getTermFilter() {
+    return termFilters.getFilter();
   }
 
   @Override

@@ -195,6 +195,7 @@ final class ClusterNode implements Node {
                     reader,
                     settings.cluster(),
                     copyCacheBytes));
+    sequencer.setTermFilter(gateway::getTermFilter);
     gateway.getLeaderClient().setOutageCause(suspension::describeCause);
     discovery.setSuppliers(
         () ->

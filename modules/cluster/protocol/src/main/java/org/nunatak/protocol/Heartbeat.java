@@ -29,6 +29,7 @@ import org.nunatak.runtime.StoreException;
  *     #NOT_RELAYED}
  * @param sequenceNumber counts the heartbeats of the leadership from 1
  * @param speedsBySlowNode see {@link PeerHealth#getSpeed}
+ * @param filtersTerms whether the leader has a current {@link TermFilter}
  */
 public record Heartbeat(
     Peer leader,
@@ -48,7 +49,8 @@ public record Heartbeat(
     @Nullable Peer relay,
     long relayBootId,
     @Since(value = 5, ignorable = true) long sequenceNumber,
-    @Since(value = 6, ignorable = true) Map<Long, Double> speedsBySlowNode) {
+    @Since(value = 6, ignorable = true) Map<Long, Double> speedsBySlowNode,
+    @Since(value = 6, ignorable = true) boolean filtersTerms) {
   public static final long NOT_RELAYED = 0;
 
   /** The free space that bulk writes leave for commits, flushes and compactions. */
@@ -93,6 +95,7 @@ public record Heartbeat(
         newRelay,
         newRelayBootId,
         sequenceNumber,
-        speedsBySlowNode);
+        speedsBySlowNode,
+        filtersTerms);
   }
 }

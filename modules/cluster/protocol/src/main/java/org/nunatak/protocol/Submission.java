@@ -1,5 +1,6 @@
 package org.nunatak.protocol;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -164,11 +165,19 @@ public record Submission(
   /**
    * Distinct terms that a lookup did not find. A commit holds {@link Placeholders} for them.
    *
-   * @param shardTermCounts for each term, the size of its shard at {@code lookupPosition} or later
-   * @param lookupPosition a committed position at which all the terms were absent
+   * @param shardTermCounts for each term, the size of its shard at {@code lookupPosition} or later,
+   *     or {@link #UNCHECKED}
+   * @param lookupPosition a committed position at which all the checked terms were absent
    */
   public record NewTerms(TermBatch terms, long[] shardTermCounts, long lookupPosition)
       implements Condition {
+    /** Marks a commit's term that nobody has looked up. Needs {@link Heartbeat#filtersTerms}. */
+    public static final long UNCHECKED = -1;
+
+    public boolean hasUncheckedTerms() {
+      return Longs.contains(shardTermCounts, UNCHECKED);
+    }
+
     /** Returns the part with the terms at the distinct {@code indexes}. */
     public NewTerms select(int[] indexes) {
       return indexes.length == terms.getCount()
@@ -270,6 +279,14 @@ public record Submission(
    */
   @Since(5)
   public record ConfirmationRequired(long revision) implements Result {}
+
+  /**
+   * The record was not ordered, because some of its {@link NewTerms#UNCHECKED} terms may exist.
+   *
+   * @param termIndexes the indexes of those in the {@link NewTerms}
+   */
+  @Since(6)
+  public record TermsMayExist(int[] termIndexes) implements Result {}
 
   /** The record was not ordered. Its new terms must be looked up at the committed position. */
   public record LookupRequired(long position) implements Result {}

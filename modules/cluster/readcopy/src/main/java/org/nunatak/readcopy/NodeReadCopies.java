@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.Column;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.read.RangeReader;
-import org.nunatak.lexicon.PrefixSearch;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
@@ -33,7 +32,6 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
-import org.nunatak.term.TermIds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -195,20 +193,6 @@ public final class NodeReadCopies implements ReadCopies {
     return current != null
         && (current.columnTerms.copyTerm(id, target)
             || current.recentTerms.copyTerm(id, target) > 0);
-  }
-
-  @Override
-  public long getTermCount(int shard) {
-    CopySession current = session;
-    return current == null ? 0 : current.termFiles.getTermCount(shard);
-  }
-
-  @Override
-  public PrefixSearch searchPrefixes(TermBatch terms) {
-    CopySession current = session;
-    return current == null
-        ? new PrefixSearch(new long[terms.getCount()], new long[TermIds.SHARD_COUNT])
-        : current.termFiles.searchPrefixes(terms);
   }
 
   @Override

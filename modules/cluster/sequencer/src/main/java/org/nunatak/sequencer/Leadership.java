@@ -311,6 +311,8 @@ final class Leadership {
   }
 
   private void sendHeartbeats() {
-    heartbeats.sendHeartbeats(service.isActive() ? acknowledgements.getSnapshot() : 0);
+    heartbeats.sendHeartbeats(
+        service.isActive() ? acknowledgements.getSnapshot() : 0,
+        admission.getTerms().filtersTerms());
   }
 }

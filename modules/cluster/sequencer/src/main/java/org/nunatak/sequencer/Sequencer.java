@@ -37,6 +37,7 @@ import org.nunatak.protocol.NamedSnapshotMethods;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PeerHealth;
 import org.nunatak.protocol.Submission;
+import org.nunatak.protocol.TermFilter;
 import org.nunatak.protocol.TermProbe;
 import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
@@ -119,6 +120,7 @@ public final class Sequencer implements AutoCloseable {
   private volatile @Nullable Leadership leadership;
 
   private boolean hasSeenServingLeader;
+  private Supplier<@Nullable TermFilter> termFilter = () -> null;
   private Runnable syncListener = () -> {};
   private @Nullable List<Heartbeat.Suspect> lastSuspects;
   private List<Long> lastLowDiskSpaceNodeIds = List.of();
@@ -234,6 +236,11 @@ public final class Sequencer implements AutoCloseable {
   /** Sets the callback, which runs on the event loop, for an fsync of the local log. */
   public void setSyncListener(Runnable listener) {
     syncListener = listener;
+  }
+
+  /** Sets the source of this node's filter of the lexicon. Must be called on the event loop. */
+  public void setTermFilter(Supplier<@Nullable TermFilter> supplier) {
+    termFilter = supplier;
   }
 
   /** Hands over the leadership, if this node has it. Thread-safe. */
@@ -557,7 +564,8 @@ public final class Sequencer implements AutoCloseable {
               keyExpiry,
               counters,
               timer,
-              scheduler);
+              scheduler,
+              () -> termFilter.get());
       leadership =
           new Leadership(
               self.peer(),

@@ -116,7 +116,9 @@ final class TransactionData implements DataSource {
   private CompletableFuture<long[]> findIds(TermBatch terms) {
     if (earlyLookup != null && earlyLookup.terms().equals(terms)) {
       NewTermFinder.Result result = Futures.await(earlyLookup.result(), base.deadline());
-      if (result.newTerms() == null || result.newTerms().lookupPosition() >= base.timestamp()) {
+      if (result.newTerms() == null
+          || (result.newTerms().lookupPosition() >= base.timestamp()
+              && !result.newTerms().hasUncheckedTerms())) {
         return CompletableFuture.completedFuture(
             Arrays.stream(Placeholders.resolve(earlyLookup.encoding().ids(), result.ids()))
                 .map(id -> Math.max(id, TermIds.UNBOUND))

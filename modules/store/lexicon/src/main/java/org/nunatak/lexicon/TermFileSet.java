@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -37,9 +36,6 @@ public final class TermFileSet implements AutoCloseable {
   private final Executor executor;
 
   private final ShardTable shards = new ShardTable();
-
-  /** Held for writing while the runs change. */
-  private final StampedLock runLock = new StampedLock();
 
   private volatile long byteCount;
 
@@ -120,16 +116,6 @@ public final class TermFileSet implements AutoCloseable {
     return byteCount;
   }
 
-  /** Like {@link #findIds}, and also returns how much of each shard it has searched. */
-  public PrefixSearch searchPrefixes(TermBatch terms) {
-    long stamp = runLock.tryOptimisticRead();
-    long[] termCountByShard = new long[TermIds.SHARD_COUNT];
-    Arrays.setAll(termCountByShard, shards::getTermCount);
-    long[] ids = findIds(terms);
-    return new PrefixSearch(
-        ids, runLock.validate(stamp) ? termCountByShard : new long[TermIds.SHARD_COUNT]);
-  }
-
   public long getTermCount(int shard) {
     return shards.getTermCount(shard);
   }
@@ -191,9 +177,8 @@ public final class TermFileSet implements AutoCloseable {
     for (int shard = 0; shard < TermIds.SHARD_COUNT; shard++) {
       List<SegmentRun> runs = coverPrefix(runsByShard.getOrDefault(shard, List.of()));
       runs.forEach(run -> unused.remove(run.getSegment()));
-      long stamp = runLock.writeLock();
+
       shards.setRuns(shard, runs);
-      runLock.unlockWrite(stamp);
     }
     segments.removeAll(unused);
     listedRuns.removeIf(run -> unused.contains(run.getSegment()));

@@ -5,6 +5,7 @@ import static org.nunatak.lexicon.TestTerms.createBatch;
 
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,8 +56,7 @@ class TermFileSetTest {
       assertThat(found.copyTerm(ids.length - 1)).isEqualTo(terms.copyTerm(ids.length - 1));
     }
     assertThat(directory.listNames()).hasSizeLessThan(15);
-    assertThat(Arrays.stream(copies.searchPrefixes(TermBatch.EMPTY).termCountByShard()).sum())
-        .isEqualTo(60_000);
+    assertThat(countCopiedTerms()).isEqualTo(60_000);
   }
 
   @Test
@@ -69,7 +69,7 @@ class TermFileSetTest {
 
     assertThat(copies.getTerms(ids, ids.length, Integer.MAX_VALUE).offsets()).containsOnly(0);
     assertThat(directory.listNames()).isEmpty();
-    assertThat(copies.searchPrefixes(terms).termCountByShard()).containsOnly(0);
+    assertThat(countCopiedTerms()).isZero();
 
     copyUsefulFiles();
     assertThat(copies.findIds(terms)).isEqualTo(ids);
@@ -115,5 +115,9 @@ class TermFileSetTest {
         assertThat(copies.addFile(fileCount, file)).isTrue();
       }
     }
+  }
+
+  private long countCopiedTerms() {
+    return IntStream.range(0, TermIds.SHARD_COUNT).mapToLong(copies::getTermCount).sum();
   }
 }

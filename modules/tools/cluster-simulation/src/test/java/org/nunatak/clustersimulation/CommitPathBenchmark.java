@@ -21,8 +21,8 @@ import org.nunatak.simulatedruntime.SimulatedNetwork;
 import org.nunatak.simulatedruntime.Simulation;
 
 /**
- * Measures commits and snapshots in simulated time, with a cost per packet and a lexicon that no
- * gateway can follow. Clients use the nodes that are neither log voters nor slow.
+ * Measures commits and snapshots in simulated time, with a cost per packet and term caches that are
+ * nearly useless. Clients use the nodes that are neither log voters nor slow.
  *
  * <p>Arguments: the number of nodes, then steps. {@code COMMITS/SNAPSHOTS} measures those rates per
  * second. {@code slow-members} slows a tenth of the nodes down, {@code slow-in-zone} does so within
@@ -30,16 +30,18 @@ import org.nunatak.simulatedruntime.Simulation;
  * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does.
  * {@code stragglers} delays 15% of all packets by up to 12 ms. {@code slow-relays} slows three
  * relays down, {@code crash-zone} stops the leader's zone, {@code restart-zone} starts it again,
- * {@code run:N} commits for N seconds, and {@code costly-packets} charges 55 us per packet and 8 ns
- * per byte. {@code stalls:N} pauses the nodes that store ranges for N% of the time, dedicated ones
- * for a third of that, and a tenth of either kind for twice as long, as their hosts and their other
- * work do.
+ * {@code run:N} commits for N seconds, {@code old-terms:N} makes N of the 12 terms of a commit old
+ * ones that it retracts, and {@code costly-packets} charges 55 us per packet and 8 ns per byte.
+ * {@code stalls:N} pauses the nodes that store ranges for N% of the time, dedicated ones for a
+ * third of that, and a tenth of either kind for twice as long, as their hosts and their other work
+ * do.
  */
 final class CommitPathBenchmark {
   /** A commit of the working day, whose terms are on 8 of 14 replica groups. */
   private static final int QUAD_COUNT = 26;
 
-  private static final int TERM_COUNT = Integer.getInteger("terms", 12);
+  private static final int TERM_COUNT = 12;
+  private static final int STORED_TERM_COUNT = 200_000;
   private static final int SLOWDOWN_FACTOR = 3;
   private static final Duration MEAN_STALL_DURATION = Duration.ofMillis(4);
   private static final int RUN_SECONDS = Integer.getInteger("seconds", 1);
@@ -86,6 +88,13 @@ final class CommitPathBenchmark {
       case "crash-zone" -> crashLeaderZone();
       case "restart-zone" -> restartZone();
       case "run" -> traffic.runCommits(2000, Duration.ofSeconds(Long.parseLong(parts[1])));
+      case "old-terms" -> {
+        int oldTermCount = Integer.parseInt(parts[1]);
+        traffic.storeTerms(STORED_TERM_COUNT);
+        traffic.setCommitSize(QUAD_COUNT - oldTermCount, TERM_COUNT - oldTermCount);
+        traffic.setOldTermCount(oldTermCount, true);
+        traffic.runCommits(500, Duration.ofSeconds(2));
+      }
       case "slow-voter" -> slowMembersDown(this::isFollower, 1);
       case "busy-storage" -> slowStorageNodesDown();
       case "stragglers" ->
@@ -141,11 +150,8 @@ final class CommitPathBenchmark {
     for (int step = 0; step < 10; step++) {
       CommitTraffic.Result commits = traffic.runCommits(2000, Duration.ofMillis(500));
       System.out.printf(
-          "restart, step %d: mean %.1f p99 %.1f ms, %d repeated lookups%n",
-          step,
-          commits.getMeanMillis(),
-          commits.getLatencyMillis(0.99),
-          commits.repeatedLookupCount());
+          "restart, step %d: mean %.1f p99 %.1f ms, %d refusals%n",
+          step, commits.getMeanMillis(), commits.getLatencyMillis(0.99), commits.refusalCount());
     }
     members.addAll(crashedMembers);
   }
@@ -235,8 +241,8 @@ final class CommitPathBenchmark {
     nanosByPhase.forEach(
         (phase, nanos) -> System.out.printf("  %s %.1f", phase, nanos.getAverage() / 1e6));
     System.out.printf(
-        " ms; %d repeated lookups, %d relayed commits/s%n",
-        commits.repeatedLookupCount(),
+        " ms; %d refusals, %d relayed commits/s%n",
+        commits.refusalCount(),
         commits.messageCounts().getOrDefault(RelayMethods.FORWARD_SUBMISSION.name(), 0L)
             / 2
             / RUN_SECONDS);

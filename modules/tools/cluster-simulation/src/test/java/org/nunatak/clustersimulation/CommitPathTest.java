@@ -20,7 +20,7 @@ final class CommitPathTest {
     int nodeCount = 20;
     CommitTraffic traffic = new CommitTraffic(1, nodeCount);
 
-    // The gateways start to follow the lexicon within two polls.
+    // The leader has its filter of terms within two polls.
     traffic.runCommits(500, Duration.ofSeconds(4));
 
     CommitTraffic.Result result = traffic.runCommits(2000, Duration.ofSeconds(1));
@@ -36,7 +36,7 @@ final class CommitPathTest {
             .sum();
     // Voters also exchange appends, and heartbeats and late reports add a few.
     assertThat(logMessageCount).isLessThan(roundCount * nodeCount * 5 / 2);
-    assertThat(result.messageCounts().get("lexicon.findNewTerms")).isZero();
+    assertThat(result.countLookupMessages()).isZero();
     // Four round trips of 3 ms, two fsyncs, and the wait for a round.
     assertThat(result.getLatencyMillis(0.5)).isLessThan(17);
     assertThat(result.failureCount()).isZero();

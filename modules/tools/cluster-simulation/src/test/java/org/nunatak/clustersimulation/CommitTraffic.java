@@ -1,5 +1,6 @@
 package org.nunatak.clustersimulation;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
@@ -30,6 +32,7 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.InlineIntegers;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
 
 /**
  * Open-loop commits on a simulated cluster with a round trip of 3 ms, whose ranges are spread over
@@ -41,6 +44,7 @@ final class CommitTraffic {
    * The commits that started in one interval.
    *
    * @param latencyNanos sorted, of those that succeeded
+   * @param refusalCount the submissions that the leader did not order
    * @param messageCounts the requests and responses by method
    * @param busiestNodePacketCount the most packets that one node sent and received
    */
@@ -48,10 +52,15 @@ final class CommitTraffic {
       long[] latencyNanos,
       int failureCount,
       int repeatedLookupCount,
+      int refusalCount,
       Map<String, Long> messageCounts,
       long busiestNodePacketCount) {
     double getLatencyMillis(double quantile) {
       return latencyNanos[(int) (quantile * (latencyNanos.length - 1))] / 1e6;
+    }
+
+    long countLookupMessages() {
+      return messageCounts.getOrDefault("lexicon.findNewTerms", 0L);
     }
 
     double getMeanMillis() {
@@ -68,7 +77,6 @@ final class CommitTraffic {
   private static final int KEY_COUNT = 1 << 20;
 
   private static final int LOAD_BATCH_TERM_COUNT = 1000;
-  private static final int COPY_LOOKUP_COUNT = 1000;
 
   private final RunContext context;
   private final Simulation simulation;
@@ -78,12 +86,16 @@ final class CommitTraffic {
   private int quadCount = 12;
   private int newTermCount = 4;
   private double separateTermFraction;
+  private int oldTermCount;
+  private int storedTermCount;
+  private boolean retractsOldTerms;
   private int committedTermCount;
   private boolean reusesTerms;
   private int loadedTermCount;
   private int runningCount;
   private int failureCount;
   private int repeatedLookupCount;
+  private int refusalCount;
 
   CommitTraffic(long seed, int nodeCount) {
     this(seed, nodeCount, /* termCacheBytes= */ 16 << 20);
@@ -112,6 +124,10 @@ final class CommitTraffic {
         .cluster()
         .addSubmissionListener((_, _, response) ->
             repeatedLookupCount += response instanceof Submission.LookupRequired ? 1 : 0);
+    context
+        .cluster()
+        .addSubmissionListener(
+            (_, _, response) -> refusalCount += response instanceof Submission.Outcome ? 0 : 1);
     context.cluster().setHaltListener(new NoInternalErrors(context)::checkHalt);
     context.cluster().setTermCacheBytes(termCacheBytes);
     context.cluster().start();
@@ -157,23 +173,19 @@ final class CommitTraffic {
         });
   }
 
-  /** Mints {@code termCount} terms, and makes all nodes copy the lexicon, as queries would. */
-  void copyLexicon(int termCount) {
-    for (int first = 0; first < termCount; first += LOAD_BATCH_TERM_COUNT) {
-      TermBatch terms = createTerms("copied", first, LOAD_BATCH_TERM_COUNT);
+  /** Mints {@code termCount} terms as a load does. */
+  void storeTerms(int termCount) {
+    for (; storedTermCount < termCount; storedTermCount += LOAD_BATCH_TERM_COUNT) {
+      TermBatch terms = createTerms("stored", storedTermCount, LOAD_BATCH_TERM_COUNT);
       simulation.await(
           pickSession().call("intern", gateway -> gateway.getTermResolver().internTerms(terms)));
     }
-    for (Session session : context.cluster().listSessions()) {
-      for (int count = 0; count < COPY_LOOKUP_COUNT; count++) {
-        session
-            .getNode()
-            .getGateway()
-            .getReadCopies()
-            .recordLookup(IndexOrder.SPO, new Key(drawId(), 0, 0, 0));
-      }
-    }
-    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  /** Makes each commit also add or retract statements with {@code count} of the stored terms. */
+  void setOldTermCount(int count, boolean areRetracted) {
+    oldTermCount = count;
+    retractsOldTerms = areRetracted;
   }
 
   /** Interns {@code batchCount} batches at once, as the loaders of a full-speed load do. */
@@ -222,6 +234,7 @@ final class CommitTraffic {
     latencyNanos.clear();
     failureCount = 0;
     repeatedLookupCount = 0;
+    refusalCount = 0;
     long endNanos = context.getNanoTime() + duration.toNanos();
     Choices.repeatRandomly(
         simulation,
@@ -234,6 +247,7 @@ final class CommitTraffic {
         latencyNanos.longStream().sorted().toArray(),
         failureCount,
         repeatedLookupCount,
+        refusalCount,
         subtractCounts(network.getMessageCounts(), countsBefore),
         Collections.max(
             subtractCounts(network.getPacketCountsByHost(), hostCountsBefore).values()));
@@ -257,7 +271,7 @@ final class CommitTraffic {
       quads[offset + 1] = drawId();
       quads[offset + 2] = index < terms.getCount() ? Placeholders.create(index) : drawId();
     }
-    Transaction transaction = new Transaction(null, "writer", 0, quads, new long[0], terms);
+    Transaction transaction = createTransaction(quads, terms);
     boolean internsFirst = random.nextDouble() < separateTermFraction;
     long startNanos = context.getNanoTime();
     Session session = pickSession();
@@ -280,6 +294,28 @@ final class CommitTraffic {
             failureCount++;
           }
         });
+  }
+
+  private Transaction createTransaction(long[] adds, TermBatch terms) {
+    if (oldTermCount == 0) {
+      return new Transaction(null, "writer", 0, adds, new long[0], terms);
+    }
+    TermBatchBuilder allTerms = new TermBatchBuilder();
+    allTerms.addTerms(terms);
+    allTerms.addTerms(createTerms("stored", random.ints(oldTermCount, 0, storedTermCount)));
+    long[] oldQuads =
+        IntStream.range(terms.getCount(), terms.getCount() + oldTermCount)
+            .mapToObj(index ->
+                LongStream.of(adds[0], InlineIntegers.createId(0), Placeholders.create(index), 0))
+            .flatMapToLong(quad -> quad)
+            .toArray();
+    return new Transaction(
+        null,
+        "writer",
+        Transaction.CURRENT_SNAPSHOT,
+        retractsOldTerms ? adds : Longs.concat(adds, oldQuads),
+        retractsOldTerms ? oldQuads : new long[0],
+        allTerms.buildView());
   }
 
   private ClusterStatus waitUntilSettled() {

@@ -130,7 +130,8 @@ final class ResubmissionTest {
             peer,
             relayBootId,
             0,
-            Map.of()));
+            Map.of(),
+            false));
     simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
   }
 

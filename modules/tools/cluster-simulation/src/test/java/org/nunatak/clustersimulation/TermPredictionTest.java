@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.dictionary.EarlyLookup;
@@ -28,18 +30,51 @@ final class TermPredictionTest {
   private static final int COMMITS_PER_SECOND = 2000;
 
   @Test
-  void readCopiesReplaceTheLookupsInALexiconThatExceedsTheTails() {
+  void newAndRecentTermsNeedNoLookupBesideALoad() {
     CommitTraffic traffic = new CommitTraffic(1, 9);
-    traffic.copyLexicon(250_000);
+    traffic.storeTerms(50_000);
     traffic.startLoad(Duration.ofMillis(200));
-    traffic.runCommits(300, Duration.ofSeconds(6));
+    traffic.runCommits(300, Duration.ofSeconds(3));
     traffic.reuseTerms();
 
     CommitTraffic.Result result = traffic.runCommits(300, Duration.ofSeconds(3));
 
-    assertThat(result.messageCounts().get("lexicon.findNewTerms")).isZero();
-    assertThat(result.repeatedLookupCount()).isZero();
+    assertThat(result.countLookupMessages()).isZero();
+    assertThat(result.refusalCount()).isZero();
     assertThat(result.failureCount()).isZero();
+  }
+
+  /** A replica halts if the leader predicts an ID for a term that exists. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gatewaysLearnWhichTermsExist(boolean areRetracted) {
+    CommitTraffic traffic = new CommitTraffic(1, 9, /* termCacheBytes= */ 1 << 13);
+    traffic.storeTerms(50_000);
+    traffic.runCommits(300, Duration.ofSeconds(2));
+    traffic.setOldTermCount(1, areRetracted);
+
+    CommitTraffic.Result result = traffic.runCommits(1000, Duration.ofSeconds(1));
+
+    int commitCount = result.latencyNanos().length;
+    assertThat(result.refusalCount()).isBetween(areRetracted ? 0 : 1, commitCount / 25);
+    assertThat(result.countLookupMessages()).isPositive();
+    assertThat(result.failureCount()).isZero();
+    traffic.setOldTermCount(0, areRetracted);
+    assertThat(traffic.runCommits(1000, Duration.ofMillis(200)).countLookupMessages())
+        .isLessThan(10);
+  }
+
+  @Test
+  void aFilterThatTheLexiconOutgrowsIsRebuilt() {
+    CommitTraffic traffic = new CommitTraffic(1, 9);
+    traffic.runCommits(100, Duration.ofSeconds(2));
+    traffic.storeTerms(800_000);
+    traffic.runCommits(100, Duration.ofSeconds(3));
+
+    CommitTraffic.Result result = traffic.runCommits(500, Duration.ofSeconds(1));
+
+    assertThat(result.refusalCount()).isLessThan(5);
+    assertThat(result.countLookupMessages()).isLessThan(40);
   }
 
   @Test

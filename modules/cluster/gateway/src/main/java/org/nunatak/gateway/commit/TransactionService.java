@@ -115,9 +115,13 @@ public final class TransactionService {
           .submitAfterLookup(earlyLookup.result());
     }
     return encodeTerms(transaction.terms(), deadline)
-        .thenCompose(encoding ->
-            new RunningCommit(transaction, encoding, permit, startNanos, deadline)
-                .submitAfterLookup(newTermFinder.findCommitTerms(encoding.unknownTerms())));
+        .thenCompose(encoding -> {
+          RunningCommit commit =
+              new RunningCommit(transaction, encoding, permit, startNanos, deadline);
+          return commit.submitAfterLookup(
+              newTermFinder.findCommitTerms(
+                  encoding.unknownTerms(), commit.adds, commit.retractions));
+        });
   }
 
   /** Waits only if the terms need a trip through the log of their own, such as a new template. */
@@ -196,7 +200,7 @@ public final class TransactionService {
     }
 
     private CompletableFuture<Long> repeatLookup(long position) {
-      newTermFinder.recordRefusal(position);
+
       return lookUpTerms(position).thenCompose(this::submitRecord);
     }
 
@@ -217,6 +221,10 @@ public final class TransactionService {
               resolveReads(reads, lookup.ids()))
           .thenCompose(result ->
               switch (result) {
+                case Submission.TermsMayExist refusal -> {
+                  newTermFinder.recordRefusal(lookup, refusal, adds, retractions);
+                  yield repeatLookup(RangeReader.ANY_SNAPSHOT);
+                }
                 case Submission.LookupRequired(long position) -> repeatLookup(position);
                 case Submission.ValidationRequired validation ->
                     lookUpTerms(validation.position())

@@ -343,6 +343,7 @@ public final class LeaderClient {
         synchronized (LeaderClient.this) {
           calls.remove(this);
           if (response instanceof Submission.LookupRequired
+              || response instanceof Submission.TermsMayExist
               || response instanceof Submission.Held
               || response instanceof Submission.ConfirmationRequired
               || response instanceof Submission.ValidationRequired) {

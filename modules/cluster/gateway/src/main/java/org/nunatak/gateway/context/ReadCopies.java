@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.lexicon.PrefixSearch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
@@ -73,12 +72,6 @@ public interface ReadCopies extends AutoCloseable {
    * minted it.
    */
   boolean copyRecentTerm(long id, TermBatchBuilder target);
-
-  /** Returns the length of the prefix of {@code shard} that {@link #findIds} searches. */
-  long getTermCount(int shard);
-
-  /** Like {@link #findIds}, and also returns the length of each prefix that it has searched. */
-  PrefixSearch searchPrefixes(TermBatch terms);
 
   /** Returns the lexicon spans of which this node has all but the newest terms, in any role. */
   SpanSet getLocalShards();

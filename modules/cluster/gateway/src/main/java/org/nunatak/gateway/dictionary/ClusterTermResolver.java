@@ -22,11 +22,10 @@ public final class ClusterTermResolver implements TermResolver {
 
   public ClusterTermResolver(GatewayContext context, RangeReader reader, long cacheBytes) {
     this.context = context;
-    long tailBytes = cacheBytes / 8;
-    mintedTerms = new MintedTermReader(context, reader, cacheBytes - tailBytes);
+
+    mintedTerms = new MintedTermReader(context, reader, cacheBytes);
     encoder =
-        new TermEncoder(
-            context, mintedTerms, new NewTermFinder(context, reader, mintedTerms, tailBytes));
+        new TermEncoder(context, mintedTerms, new NewTermFinder(context, reader, mintedTerms));
     decoder = new TermDecoder(mintedTerms);
     rowTerms = mintedTerms.createRowTerms();
   }

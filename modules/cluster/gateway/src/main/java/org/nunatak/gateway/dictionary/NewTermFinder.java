@@ -1,25 +1,25 @@
 package org.nunatak.gateway.dictionary;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.Lexicon;
-import org.nunatak.lexicon.PrefixSearch;
 import org.nunatak.lexicon.SearchStarts;
+import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.Submission.NewTerms;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 
 /** Looks terms up, and describes the absent ones so that the leader can predict their IDs. */
@@ -28,7 +28,7 @@ public final class NewTermFinder {
    * The outcome of a lookup.
    *
    * @param ids for each term, its ID or its placeholder in {@code newTerms}
-   * @param newTerms null if all terms exist
+   * @param newTerms null if all terms exist; those of a commit may include unchecked ones
    */
   public record Result(long[] ids, @Nullable NewTerms newTerms) {}
 
@@ -41,13 +41,12 @@ public final class NewTermFinder {
 
   private final GatewayContext context;
   private final MintedTermReader reader;
-  private final ShardTails tails;
+  private final LookupPredictor predictor = new LookupPredictor();
   private final ShardedRead<TermBatch, Lookup> lookupRead;
 
-  NewTermFinder(
-      GatewayContext context, RangeReader rangeReader, MintedTermReader reader, long tailBytes) {
+  NewTermFinder(GatewayContext context, RangeReader rangeReader, MintedTermReader reader) {
     this.context = context;
-    tails = new ShardTails(context, rangeReader, tailBytes);
+
     this.reader = reader;
     lookupRead =
         new ShardedRead<>(
@@ -63,15 +62,32 @@ public final class NewTermFinder {
 
   /**
    * Looks up the distinct minted {@code terms} of a commit, at a position that may be seconds old.
-   * The leader knows the terms that commits have minted since.
+   * The leader knows the terms that commits have minted since. Terms that are probably new stay
+   * unchecked if the leader filters terms.
+   *
+   * @param adds with {@code retractions}, the quads in which placeholders stand for {@code terms}
    */
-  public CompletableFuture<Result> findCommitTerms(TermBatch terms) {
-    return findNewTerms(terms, RangeReader.ANY_SNAPSHOT, SearchStarts.NONE, true);
+  public CompletableFuture<Result> findCommitTerms(
+      TermBatch terms, long[] adds, long[] retractions) {
+    Heartbeat heartbeat = context.leaderTracker().getLastHeartbeat();
+    boolean mayDefer = heartbeat != null && heartbeat.filtersTerms();
+    long[] noQuads = {};
+    return findNewTerms(
+        terms,
+        RangeReader.ANY_SNAPSHOT,
+        SearchStarts.NONE,
+        mayDefer
+            ? LookupPredictor.findRoles(terms.getCount(), adds, retractions)
+            : LookupPredictor.findRoles(terms.getCount(), noQuads, noQuads));
   }
 
-  /** Records that the leader has refused a lookup, and asked for one at {@code position}. */
-  public void recordRefusal(long position) {
-    tails.expireBefore(position);
+  /** Learns from the leader's {@code refusal} of a result of {@link #findCommitTerms}. */
+  public void recordRefusal(
+      Result result, Submission.TermsMayExist refusal, long[] adds, long[] retractions) {
+    int[] roles = LookupPredictor.findRoles(result.ids().length, adds, retractions);
+    for (int termIndex : refusal.termIndexes()) {
+      predictor.recordFailure(roles[Longs.indexOf(result.ids(), Placeholders.create(termIndex))]);
+    }
   }
 
   /**
@@ -80,11 +96,12 @@ public final class NewTermFinder {
    */
   public CompletableFuture<Result> findNewTerms(
       TermBatch terms, long position, SearchStarts starts) {
-    return findNewTerms(terms, position, starts, false);
+    return findNewTerms(terms, position, starts, null);
   }
 
+  /** {@code roles} is present for the terms of a commit. */
   private CompletableFuture<Result> findNewTerms(
-      TermBatch terms, long position, SearchStarts starts, boolean usesTails) {
+      TermBatch terms, long position, SearchStarts starts, int @Nullable [] roles) {
     if (terms.getCount() == 0) {
       return CompletableFuture.completedFuture(new Result(new long[0], null));
     }
@@ -99,7 +116,7 @@ public final class NewTermFinder {
       return CompletableFuture.completedFuture(
           createResult(terms, new Lookup(appliedPosition, values)));
     }
-    PrefixSearch prefixes = usesTails ? context.getCopies().searchPrefixes(terms) : null;
+    long[] copiedIds = roles == null ? null : context.getCopies().findIds(terms);
     LongAccumulator lookupPosition = new LongAccumulator(Math::min, Long.MAX_VALUE);
     IntArrayList indexes = new IntArrayList();
     IntArrayList shards = new IntArrayList();
@@ -116,10 +133,9 @@ public final class NewTermFinder {
       if (values[index] != TermIds.UNBOUND) {
         continue;
       }
-      if (prefixes != null) {
-        values[index] = findInCopies(terms, index, prefixes, lookupPosition::accumulate);
-      }
-      if (values[index] == TermIds.UNBOUND) {
+      if (copiedIds != null && copiedIds[index] != TermIds.UNBOUND) {
+        values[index] = copiedIds[index];
+      } else if (roles == null || !predictor.tryDeferLookup(roles[index])) {
         indexes.add(index);
         shards.add(shard);
       }
@@ -137,6 +153,9 @@ public final class NewTermFinder {
                   lookupPosition.accumulate(part.position());
                   for (int element = 0; element < selected.length; element++) {
                     values[selected[element]] = part.values()[element];
+                    if (roles != null) {
+                      predictor.recordLookup(roles[selected[element]], part.values()[element] > 0);
+                    }
                     if (part.values()[element] > 0) {
                       reader.cacheId(terms, selected[element], part.values()[element]);
                     }
@@ -144,32 +163,6 @@ public final class NewTermFinder {
                 });
     return remoteLookup.thenApply(
         _ -> createResult(terms, new Lookup(lookupPosition.get(), values)));
-  }
-
-  /**
-   * Returns the {@link Lookup} value of the term at {@code index}, or 0 if only a replica can tell.
-   * For an absent term, {@code positionConsumer} receives the position at which it was absent.
-   */
-  private long findInCopies(
-      TermBatch terms, int index, PrefixSearch prefixes, LongConsumer positionConsumer) {
-    int shard = TermShards.getShard(terms, index);
-    ShardTail tail = tails.requestTail(shard);
-    if (prefixes.ids()[index] != TermIds.UNBOUND
-        || tail == null
-        || !tail.completesPrefix(prefixes.termCountByShard()[shard])) {
-      return prefixes.ids()[index];
-    }
-    long counter = tail.findIndex(ShardTail.computeHash(terms, index));
-    if (counter == ShardTail.NO_INDEX) {
-      positionConsumer.accept(tail.position());
-      return ~tail.endIndex();
-    }
-    long id = TermIds.createMintedId(terms.data()[terms.getStart(index)], counter, shard);
-    TermBatchBuilder recentTerm =
-        new TermBatchBuilder(1, terms.getEnd(index) - terms.getStart(index));
-    context.getCopies().copyRecentTerm(id, recentTerm);
-    recentTerm.finishTerm();
-    return terms.isEqual(index, recentTerm.buildView(), 0) ? id : TermIds.UNBOUND;
   }
 
   private static long[] lookUpTerms(Lexicon lexicon, TermBatch terms, SearchStarts starts) {
@@ -182,12 +175,13 @@ public final class NewTermFinder {
     return values;
   }
 
+  /** A value of 0 stands for an unchecked term, whose complement is {@link NewTerms#UNCHECKED}. */
   private static Result createResult(TermBatch terms, Lookup lookup) {
     long[] ids = lookup.values().clone();
     IntArrayList absentIndexes = new IntArrayList(ids.length);
     LongArrayList termCounts = new LongArrayList(ids.length);
     for (int index = 0; index < ids.length; index++) {
-      if (ids[index] < 0) {
+      if (ids[index] <= 0) {
         termCounts.add(~ids[index]);
         ids[index] = Placeholders.create(absentIndexes.size());
         absentIndexes.add(index);

@@ -65,7 +65,7 @@ public final class TermEncoder {
   }
 
   /** Mints nothing, and returns null if {@link #encodeKnownTerms} would intern any of the terms. */
-  public @Nullable EarlyLookup startEarlyLookup(TermBatch terms) {
+  public @Nullable EarlyLookup startEarlyLookup(TermBatch terms, long[] adds, long[] retractions) {
     if (isLarge(terms)) {
       return null;
     }
@@ -75,7 +75,13 @@ public final class TermEncoder {
     }
     PartialEncoding encoding = PartialEncoding.addPlaceholders(terms, ids);
     return fitsSubmission(encoding.unknownTerms())
-        ? new EarlyLookup(terms, encoding, finder.findCommitTerms(encoding.unknownTerms()))
+        ? new EarlyLookup(
+            terms,
+            encoding,
+            finder.findCommitTerms(
+                encoding.unknownTerms(),
+                Placeholders.resolve(adds, encoding.ids()),
+                Placeholders.resolve(retractions, encoding.ids())))
         : null;
   }
 

@@ -1,6 +1,7 @@
 package org.nunatak.sequencer.admission;
 
 import com.google.common.collect.Iterators;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.Submission.NewTerms;
+import org.nunatak.protocol.TermFilter;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.BackgroundScheduler;
@@ -54,6 +56,7 @@ public final class TermAdmission {
   private final WriteGuard guard;
   private final StagingQuorums stagingQuorums;
   private final TermIdPredictor predictor;
+  private final Supplier<@Nullable TermFilter> filterSupplier;
   private final WorkAccount bulkAccount;
   private final FutureSequence bulkInterns = new FutureSequence();
   private final Iterator<FutureSequence> stagedAdmissionQueues =
@@ -67,7 +70,9 @@ public final class TermAdmission {
       LogAppender appender,
       WriteGuard guard,
       StagingQuorums stagingQuorums,
-      BackgroundScheduler scheduler) {
+      BackgroundScheduler scheduler,
+      Supplier<@Nullable TermFilter> filterSupplier) {
+    this.filterSupplier = filterSupplier;
     this.loop = loop;
     this.appender = appender;
     this.guard = guard;
@@ -159,6 +164,9 @@ public final class TermAdmission {
   /** Appends a commit's terms and passes their IDs to {@code admitCommit}, or asks for a lookup. */
   CompletableFuture<Submission.Result> admitNewTerms(
       NewTerms newTerms, Function<long[], CompletableFuture<Submission.Result>> admitCommit) {
+    if (newTerms.hasUncheckedTerms()) {
+      return admitUncheckedTerms(newTerms, admitCommit);
+    }
     long[] ids = predictor.findRecentIds(newTerms);
     if (ids == null) {
       return requireLookup();
@@ -172,6 +180,57 @@ public final class TermAdmission {
       }
     }
     return admitCommit.apply(ids);
+  }
+
+  /** Returns whether {@link NewTerms#UNCHECKED} terms can be admitted now. */
+  public boolean filtersTerms() {
+    return findUsableFilter() != null;
+  }
+
+  private @Nullable TermFilter findUsableFilter() {
+    TermFilter filter = filterSupplier.get();
+    return filter == null || predictor.isExpired(filter.position()) ? null : filter;
+  }
+
+  /**
+   * Looks the unchecked terms up in the filter, and those that it may have among the recent ones.
+   */
+  private CompletableFuture<Submission.Result> admitUncheckedTerms(
+      NewTerms newTerms, Function<long[], CompletableFuture<Submission.Result>> admitCommit) {
+    TermFilter filter = findUsableFilter();
+    TermBatch terms = newTerms.terms();
+    long[] termCounts = newTerms.shardTermCounts().clone();
+    long[] ids = new long[termCounts.length];
+    IntArrayList absentIndexes = new IntArrayList(ids.length);
+    IntArrayList unknownIndexes = new IntArrayList(0);
+    long position = newTerms.lookupPosition();
+    for (int index = 0; index < ids.length; index++) {
+      int shard = TermShards.getShard(terms, index);
+      if (termCounts[index] != NewTerms.UNCHECKED) {
+        absentIndexes.add(index);
+      } else if (filter != null && !filter.mayContain(shard, terms, index)) {
+        termCounts[index] = filter.termCountByShard()[shard];
+        position = Math.min(position, filter.position());
+        absentIndexes.add(index);
+      } else {
+        ids[index] = predictor.getRecentTerms().findId(terms, index);
+        if (ids[index] == TermIds.UNBOUND) {
+          unknownIndexes.add(index);
+        }
+      }
+    }
+    if (!unknownIndexes.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          new Submission.TermsMayExist(unknownIndexes.toIntArray()));
+    }
+    return admitNewTerms(
+        new NewTerms(terms, termCounts, position).select(absentIndexes.toIntArray()),
+        absentIds -> {
+          for (int element = 0; element < absentIds.length; element++) {
+            ids[absentIndexes.getInt(element)] = absentIds[element];
+          }
+          return admitCommit.apply(ids);
+        });
   }
 
   /**

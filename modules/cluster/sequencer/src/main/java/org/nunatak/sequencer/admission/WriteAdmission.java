@@ -38,7 +38,12 @@ public final class WriteAdmission {
     stagingQuorums = new StagingQuorums(context);
     terms =
         new TermAdmission(
-            context.loop(), context.appender(), guard, stagingQuorums, context.scheduler());
+            context.loop(),
+            context.appender(),
+            guard,
+            stagingQuorums,
+            context.scheduler(),
+            context.termFilter());
   }
 
   public TermAdmission getTerms() {

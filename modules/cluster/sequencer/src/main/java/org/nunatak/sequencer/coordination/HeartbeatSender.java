@@ -88,7 +88,7 @@ public final class HeartbeatSender {
     relayedReportNanosByNode.put(nodeId, context.loop().getNanoTime());
   }
 
-  public void sendHeartbeats(long snapshot) {
+  public void sendHeartbeats(long snapshot, boolean filtersTerms) {
     List<Long> suspectedIds = context.nodes().getSuspectedNodeIds();
     updateGroups(Set.copyOf(suspectedIds));
     long nowNanos = context.loop().getNanoTime();
@@ -133,7 +133,8 @@ public final class HeartbeatSender {
             null,
             Heartbeat.NOT_RELAYED,
             ++heartbeatCount,
-            slowNodes.getSlowNodes());
+            slowNodes.getSlowNodes(),
+            filtersTerms);
     for (List<Peer> group : groups) {
       Peer relay = group.getFirst();
       transport.send(

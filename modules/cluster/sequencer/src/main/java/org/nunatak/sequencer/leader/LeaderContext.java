@@ -1,10 +1,13 @@
 package org.nunatak.sequencer.leader;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.log.ReplicatedLog;
 import org.nunatak.placement.Placement;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.InitialReplication;
+import org.nunatak.protocol.TermFilter;
 import org.nunatak.runtime.BackgroundScheduler;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.EventLoop;
@@ -26,7 +29,8 @@ public record LeaderContext(
     KeyExpiry keyExpiry,
     ControlPlaneCounters counters,
     CommitTimer timer,
-    BackgroundScheduler scheduler) {
+    BackgroundScheduler scheduler,
+    Supplier<@Nullable TermFilter> termFilter) {
 
   /** Returns the state after all appended records. */
   public ClusterState getState() {

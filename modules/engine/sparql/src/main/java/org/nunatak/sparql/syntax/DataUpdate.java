@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.Placeholders;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatch;
 
@@ -21,6 +22,15 @@ public record DataUpdate(TermBatch terms, List<Block> blocks, @Nullable String c
    *     and graph; -1 is the default graph
    */
   public record Block(boolean inserts, int[] quadTerms) {}
+
+  /** Returns the inserted or the deleted quads, with {@link Placeholders} for {@code terms}. */
+  public long[] listQuads(boolean areInserted) {
+    return blocks.stream()
+        .filter(block -> block.inserts() == areInserted)
+        .flatMapToInt(block -> Arrays.stream(block.quadTerms()))
+        .mapToLong(Placeholders::create)
+        .toArray();
+  }
 
   /** Returns whether a statement to delete names no graph. */
   public boolean deletesFromDefaultGraph() {

@@ -373,7 +373,10 @@ final class UpdateTransaction implements AutoCloseable {
     if (chain != null) {
       return;
     }
-    earlyLookup = runner.getGateway().startEarlyLookup(data.terms());
+    earlyLookup =
+        runner
+            .getGateway()
+            .startEarlyLookup(data.terms(), data.listQuads(true), data.listQuads(false));
     if (retry != null && snapshot == null && fitsTransaction(data)) {
       snapshot = runner.getGateway().openBaseSnapshot(retry, options.deadline().getRemaining());
     }

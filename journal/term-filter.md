@@ -1,0 +1,51 @@
+# A filter of all terms on the leader
+
+## Problem
+
+At full size a commit made 8 calls for its terms, the most frequent call in the cluster, and waited 8 ms for the slowest. A message costs such a machine 215 us of CPU time.
+The [tails of the shards](one-trip-commits.md#no-lookup-round-for-new-terms) did nothing there: they continue a read copy of the lexicon, which no gateway has at that size.
+
+A commit has two kinds of unknown terms. For a new one it needs a proof of absence. For an old one it needs the ID, and only the term's bytes prove an ID right.
+
+## Options
+
+Estimates for 48 nodes, 14 replica groups and 2,000 commits/s. Only the last was built.
+
+| Option | Calls per commit | Latency | Why not |
+|---|---|---|---|
+| The whole lexicon on dedicated gateways | 0 | -8 ms | 118 GB each, and clients must prefer them |
+| An index from hashes to IDs on dedicated nodes | 0 or 1 | -4 to -8 ms | Equal hashes must count as equal terms, or the ID needs the same scatter as its check. A safe hash takes 11 to 16 bytes per term, so 17 to 50 GB |
+| The shards answer straight to the leader | 8 | -1 hop of 3 | 16,000 more messages/s on the leader |
+| Lookups travel with a relay's batches and reports | 0 | +9 ms | They wait for a round and for the slowest of 8 replicas, without a choice |
+| The relay batches lookups, one at a time per member | 4 to 5 | +1 hop | At this rate a batch has under two |
+| Replicas check the absence while they store the commit | 0 | None | The commit is then conditional in the log, and no replica can apply it before all shards have answered |
+| A filter on the relays | 1, and the old terms' | -4 ms | The same memory as on the leader, and one more round trip |
+| **A filter on the leader** | The old terms' | -8 ms without old terms | |
+
+## Design
+
+Dedicated voters, or else the leader, build one Bloom filter per shard by polling the 32-bit hashes of its further terms. A filter is a lookup at a position about a second old, which the leader's window of recent terms
+completes, as it does any lookup. If the filter may have a term, the leader tries its recent records, and otherwise refuses at once. The gateway then looks all terms up.
+
+That refusal costs a round trip, so the gateway predicts it. It keeps a score for each role of a term: predicate, column, and added or retracted. Terms of added statements start as new, and those of retracted ones as old.
+A role that fails one time in five is looked up first.
+
+The filter takes 12 bits per term and a quarter for growth. With less heap it goes down to 8 bits, and below that the leader has none, which its heartbeats say. So 6 GB of heap cover 2.5 billion terms.
+A filter that is full is read again from the start, after any open load. That, or a restart, should take 4 minutes per 1.5 billion terms (estimate), during which commits look up everything.
+
+## Figures
+
+`CommitPathBenchmark 48 costly-packets`, 12 unknown terms per commit, 2,000 commits/s and 4,000 snapshots/s, 1 or 2 s of one seed. Calls include hedges.
+
+| p50; p99 in ms; calls for terms | Lookups | Filter, 12 new terms | Filter, 6 new and 6 old |
+|---|---|---|---|
+| Quiet | 21.0; 26; 7.8 | 17.1; 21; 0 | 20.6; 26; 4.8 |
+| `stalls:28` | 33.3 to 36.4; 64 to 70; 8.1 to 13.6 | 27.0; 52; 0.2 | 31.3; 59; 9.5 |
+
+**A commit that retracts old terms keeps its lookup round.** `bench` is mostly of that kind, with about half of its terms old, so the filter halves its calls and gains it 1 to 3 ms.
+Under 1% of the submissions were refused.
+
+## What remains
+
+One call per commit for old terms needs their bytes in one place. The likeliest way is a cache on the dedicated voters: they see all terms that commits mint, but keep them for only 40 s, and only as leader.
+A curation tool that reads a record and changes it through the same node already finds its terms in that node's cache.
