@@ -124,7 +124,7 @@ public final class NodeGateway implements Gateway {
     dictionary = new BlockingDictionary(resolver);
     committer = new Committer(context, reader, resolver, snapshots);
     updateQueues = new UpdateQueues(context);
-    transactions = new TransactionService(context, reader, snapshots, resolver, committer);
+    transactions = new TransactionService(context, reader, resolver, committer);
     bulkCommits = new BulkCommitService(context, reader, quadPages, committer);
     leaderTracker.addListener(
         heartbeat -> replica.reportProgress(heartbeat, snapshots.findOldestPin()));

@@ -7,12 +7,14 @@ import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.commit.CollisionFinder;
 import org.nunatak.gateway.commit.CommitAttempt;
 import org.nunatak.gateway.commit.Committer;
+import org.nunatak.gateway.commit.RecordSource;
 import org.nunatak.gateway.commit.ShapeChecker;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.QuadPages;
@@ -152,7 +154,7 @@ final class LoadRequests {
   private CompletableFuture<Long> sealAndPublish(long loadId, BulkCommits.Publication publication) {
     RetractionCheck check = publication.check();
     IdempotencyKey key = publication.key();
-    Submission.LoadScope scope = publication.createScope();
+
     return new LoadSealer(
             staging,
             context.getState().getRangeMap(),
@@ -166,58 +168,78 @@ final class LoadRequests {
           return context
               .getCopies()
               .announceLoad(record)
-              .thenCompose(_ ->
-                  startAttempt(record, publication)
-                      .commitRecord(
-                          new CommitAttempt.Request(
-                              record,
-                              scope.baseSnapshot(),
-                              scope,
-                              publication.reads(),
-                              (after, through, replacements) ->
-                                  // Without retractions, the base snapshot is unpinned or 0.
-                                  scope.retractions().length == 0
-                                      ? CompletableFuture.completedFuture(List.of())
-                                      : findCollisions(record, after, through, replacements),
-                              createRebaser(record, publication))));
+              .thenCompose(_ -> commitPublication(record, publication));
         });
   }
 
-  private CommitAttempt.@Nullable Rebaser createRebaser(
-      LogRecord.Publish record, BulkCommits.Publication publication) {
-    if (!publication.isRebasable()) {
-      return null;
-    }
-    ReplacementRebaser rebaser =
-        new ReplacementRebaser(
-            quadPages,
-            staging.getBackgroundExecutor(),
-            record,
-            requireNonNull(publication.check()));
-    return position ->
-        rebaser
-            .rebaseLoad(position)
-            .thenApply(result ->
-                result.map(rebased ->
-                    new CommitAttempt.RebasedLoad(
-                        rebased,
-                        publication.createRebasedScope(position),
-                        createShapeChecker(rebased, publication))));
-  }
-
-  private static @Nullable ShapeChecker createShapeChecker(
-      LogRecord.Publish record, BulkCommits.Publication publication) {
-    return publication.shapeCheckers() == null ? null : publication.shapeCheckers().apply(record);
-  }
-
-  private CommitAttempt startAttempt(
+  private CompletableFuture<Long> commitPublication(
       LogRecord.Publish record, BulkCommits.Publication publication) {
     Deadline deadline = context.startDeadline(PUBLISH_TIMEOUT);
     deadline.setAuthorization(publication.authorization());
-    CommitAttempt attempt =
-        committer.startAttempt(record.id(), publication.key(), publication.user(), deadline);
-    attempt.setShapeChecker(createShapeChecker(record, publication));
-    return attempt;
+    PublicationSource source = new PublicationSource(record, publication);
+    return committer
+        .startAttempt(record.id(), publication.key(), publication.user(), deadline)
+        .commitRecord(source, source.scope.baseSnapshot(), publication.reads(), null);
+  }
+
+  private final class PublicationSource implements RecordSource {
+    private final LogRecord.Publish sealedRecord;
+    private final BulkCommits.Publication publication;
+    private final Submission.LoadScope scope;
+    private final @Nullable ReplacementRebaser rebaser;
+
+    PublicationSource(LogRecord.Publish record, BulkCommits.Publication publication) {
+      sealedRecord = record;
+      this.publication = publication;
+      scope = publication.createScope();
+      rebaser =
+          publication.isRebasable()
+              ? new ReplacementRebaser(
+                  quadPages,
+                  staging.getBackgroundExecutor(),
+                  record,
+                  requireNonNull(publication.check()))
+              : null;
+    }
+
+    @Override
+    public CompletableFuture<Candidate> prepareRecord() {
+      return CompletableFuture.completedFuture(createCandidate(sealedRecord, scope));
+    }
+
+    @Override
+    public CompletableFuture<List<Key>> findCollisions(
+        LogRecord.Outcome record,
+        long afterTimestamp,
+        long throughTimestamp,
+        List<GraphReplacement> replacements) {
+      // Without retractions, the base snapshot is unpinned or 0.
+      return scope.retractions().length == 0
+          ? CompletableFuture.completedFuture(List.of())
+          : findLoadCollisions(sealedRecord, afterTimestamp, throughTimestamp, replacements);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Candidate>> rebaseRecord(long position) {
+      return rebaser == null
+          ? RecordSource.super.rebaseRecord(position)
+          : rebaser
+              .rebaseLoad(position)
+              .thenApply(result ->
+                  result.map(rebased ->
+                      createCandidate(rebased, publication.createRebasedScope(position))));
+    }
+
+    private Candidate createCandidate(LogRecord.Publish record, Submission.LoadScope recordScope) {
+      ShapeChecker checker =
+          publication.shapeCheckers() == null ? null : publication.shapeCheckers().apply(record);
+      return new Candidate(
+          record,
+          recordScope,
+          publication.reads(),
+          checker,
+          checker == null ? null : checker.getInitialCheck());
+    }
   }
 
   /**
@@ -267,7 +289,7 @@ final class LoadRequests {
     return context.leader().call(LeaderMethods.ABORT_LOAD, loadId, CONTROL_TIMEOUT);
   }
 
-  private CompletableFuture<List<Key>> findCollisions(
+  private CompletableFuture<List<Key>> findLoadCollisions(
       LogRecord.Publish publish,
       long afterTimestamp,
       long throughTimestamp,

@@ -22,7 +22,7 @@ import org.nunatak.runtime.StoreException;
 /** Starts commit attempts, and looks up the outcomes of idempotency keys. */
 public final class Committer {
   private final GatewayContext context;
-  private final TermResolver resolver;
+  private final CommitDriver.Services services;
   private final SnapshotService snapshots;
   private final KeyWatches keyWatches;
   private final StaleReadFinder staleReadFinder;
@@ -34,9 +34,12 @@ public final class Committer {
       SnapshotService snapshots) {
     this.context = context;
     this.snapshots = snapshots;
-    this.resolver = resolver;
+
     keyWatches = new KeyWatches(context);
     staleReadFinder = new StaleReadFinder(context, reader, resolver);
+    services =
+        new CommitDriver.Services(
+            snapshots, staleReadFinder, new ConflictDescriber(context, resolver));
   }
 
   /** Starts an attempt at the transaction {@code id}, whose client key is {@code key}, if any. */
@@ -44,8 +47,7 @@ public final class Committer {
       TransactionId id, @Nullable IdempotencyKey key, String user, Deadline deadline) {
     return new CommitAttempt(
         context,
-        resolver,
-        staleReadFinder,
+        services,
         id,
         key == null ? null : key.binding(),
         user,

@@ -1,9 +1,9 @@
 package org.nunatak.gateway.commit;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -15,20 +15,20 @@ import org.nunatak.gateway.dictionary.PartialEncoding;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.dictionary.TermEncoder;
 import org.nunatak.gateway.read.RangeReader;
-import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.LogRecord;
-import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.CommitTimer;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.term.TermBatch;
 
 /**
@@ -38,7 +38,7 @@ import org.nunatak.term.TermBatch;
 public final class TransactionService {
 
   private final GatewayContext context;
-  private final SnapshotService snapshots;
+
   private final TermEncoder encoder;
   private final NewTermFinder newTermFinder;
   private final CollisionFinder collisionFinder;
@@ -48,11 +48,10 @@ public final class TransactionService {
   public TransactionService(
       GatewayContext context,
       RangeReader reader,
-      SnapshotService snapshots,
       ClusterTermResolver resolver,
       Committer committer) {
     this.context = context;
-    this.snapshots = snapshots;
+
     this.committer = committer;
     encoder = resolver.getEncoder();
     newTermFinder = encoder.getNewTermFinder();
@@ -110,18 +109,28 @@ public final class TransactionService {
       CommitWindow.Permit permit,
       long startNanos,
       Deadline deadline) {
-    if (earlyLookup != null && earlyLookup.terms().equals(transaction.terms())) {
-      return new RunningCommit(transaction, earlyLookup.encoding(), permit, startNanos, deadline)
-          .submitAfterLookup(earlyLookup.result());
-    }
-    return encodeTerms(transaction.terms(), deadline)
-        .thenCompose(encoding -> {
-          RunningCommit commit =
-              new RunningCommit(transaction, encoding, permit, startNanos, deadline);
-          return commit.submitAfterLookup(
-              newTermFinder.findCommitTerms(
-                  encoding.unknownTerms(), commit.adds, commit.retractions));
-        });
+    EarlyLookup lookup =
+        earlyLookup != null && earlyLookup.terms().equals(transaction.terms()) ? earlyLookup : null;
+    CompletableFuture<PartialEncoding> encoding =
+        lookup != null
+            ? CompletableFuture.completedFuture(lookup.encoding())
+            : encodeTerms(transaction.terms(), deadline);
+    return encoding.thenCompose(known -> {
+      IdempotencyKey key = transaction.idempotencyKey();
+      TransactionId id = context.createTransactionId(key);
+      CommitAttempt attempt = committer.startAttempt(id, key, transaction.user(), deadline);
+      TransactionSource source = new TransactionSource(id, transaction, known, lookup, deadline);
+      return attempt
+          .commitRecord(
+              source,
+              transaction.baseSnapshot(),
+              transaction.reads(),
+              () -> window.releasePermit(permit, false))
+          .exceptionally(failure -> {
+            throw attempt.interpretFailure(StoreException.from(failure));
+          })
+          .whenComplete((_, _) -> source.recordPhases(startNanos));
+    });
   }
 
   /** Waits only if the terms need a trip through the log of their own, such as a new template. */
@@ -145,155 +154,117 @@ public final class TransactionService {
         });
   }
 
-  /** Resolves the new terms of one transaction for each submission. */
-  private final class RunningCommit {
-    private final TransactionId id;
-    private final long baseSnapshot;
+  /** Resolves the unknown terms of one transaction for each submission. */
+  private final class TransactionSource implements RecordSource {
+    private final PartialEncoding encoding;
+    private final @Nullable EarlyLookup earlyLookup;
+    private final @Nullable ShapeChecker shapeChecker;
+    private final Deadline deadline;
 
-    /**
-     * The terms for which {@link #adds}, {@link #retractions} and {@link #reads} hold placeholders.
-     */
-    private final TermBatch unknownTerms;
-
-    private final long[] adds;
-    private final long[] retractions;
+    // These hold placeholders for the unknown terms of the encoding.
+    private final LogRecord.Commit commit;
     private final @Nullable ReadSet reads;
-    private final long[] knownIds;
-    private final long startNanos;
-    private final CommitAttempt attempt;
 
-    RunningCommit(
+    private NewTermFinder.@Nullable Result lastLookup;
+    private long firstLookupNanos;
+
+    TransactionSource(
+        TransactionId id,
         Transaction transaction,
         PartialEncoding encoding,
-        CommitWindow.Permit permit,
-        long startNanos,
+        @Nullable EarlyLookup earlyLookup,
         Deadline deadline) {
-      IdempotencyKey key = transaction.idempotencyKey();
-      id = context.createTransactionId(key);
-      baseSnapshot = transaction.baseSnapshot();
-      unknownTerms = encoding.unknownTerms();
-      adds = Placeholders.resolve(transaction.adds(), encoding.ids());
-      retractions = Placeholders.resolve(transaction.retractions(), encoding.ids());
-      reads = resolveReads(transaction.reads(), encoding.ids());
-      this.startNanos = startNanos;
-      knownIds = encoding.ids();
-      attempt = committer.startAttempt(id, key, transaction.user(), deadline);
-      attempt.setHoldListener(() -> window.releasePermit(permit, false));
-      attempt.setShapeChecker(transaction.shapeChecker());
+      this.encoding = encoding;
+      this.earlyLookup = earlyLookup;
+      this.deadline = deadline;
+      shapeChecker = transaction.shapeChecker();
+      commit =
+          new LogRecord.Commit(id, transaction.adds(), transaction.retractions())
+              .resolvePlaceholders(encoding.ids());
+      reads =
+          transaction.reads() == null
+              ? null
+              : transaction.reads().resolvePlaceholders(encoding.ids());
     }
 
-    CompletableFuture<Long> submitAfterLookup(CompletableFuture<NewTermFinder.Result> firstLookup) {
-      CommitTimer timer = context.environment().getCommitTimer();
-      return limitToDeadline(firstLookup)
-          .thenCompose(lookup -> {
-            long submissionNanos = context.loop().getNanoTime();
-            timer.recordPhase(CommitTimer.Phase.LOOKUP, submissionNanos - startNanos);
-            return submitRecord(lookup)
-                .exceptionally(failure -> {
-                  throw attempt.interpretFailure(StoreException.from(failure));
-                })
-                .whenComplete((_, _) ->
-                    timer.recordPhase(
-                        CommitTimer.Phase.SUBMISSION,
-                        context.loop().getNanoTime() - submissionNanos));
-          });
+    @Override
+    public CompletableFuture<Candidate> prepareRecord() {
+      return createCandidate(
+          earlyLookup != null
+              ? earlyLookup.result()
+              : newTermFinder.findCommitTerms(
+                  encoding.unknownTerms(), commit.adds(), commit.retractions()));
     }
 
-    private CompletableFuture<Long> repeatLookup(long position) {
-
-      return lookUpTerms(position).thenCompose(this::submitRecord);
-    }
-
-    private CompletableFuture<Long> submitRecord(NewTermFinder.Result lookup) {
-      attempt.resolveShapeCheck(knownIds, lookup.ids());
-      // Retractions that are unchanged since any committed position are so since later ones too.
-      long validatedPosition =
-          baseSnapshot == Transaction.CURRENT_SNAPSHOT
-              ? Math.max(
-                  context.leaderTracker().getKnownSnapshot(),
-                  context.replica().getAppliedPosition())
-              : baseSnapshot;
-      return attempt
-          .submitRecord(
-              createRecord(lookup.ids()),
-              validatedPosition,
-              lookup.newTerms(),
-              resolveReads(reads, lookup.ids()))
-          .thenCompose(result ->
-              switch (result) {
-                case Submission.TermsMayExist refusal -> {
-                  newTermFinder.recordRefusal(lookup, refusal, adds, retractions);
-                  yield repeatLookup(RangeReader.ANY_SNAPSHOT);
-                }
-                case Submission.LookupRequired(long position) -> repeatLookup(position);
-                case Submission.ValidationRequired validation ->
-                    lookUpTerms(validation.position())
-                        .thenCompose(found -> {
-                          checkState(
-                              found.newTerms() == null,
-                              "a term that was minted by position %s has no ID",
-                              validation.position());
-                          return validateRecord(found.ids(), validation);
-                        });
-                default -> CompletableFuture.completedFuture(attempt.getCommit(result).timestamp());
-              });
-    }
-
-    /** Only an abort needs the current snapshot, which excludes all earlier acknowledgements. */
-    private CompletableFuture<Long> validateRecord(
-        long[] ids, Submission.ValidationRequired validation) {
-      if (baseSnapshot != Transaction.CURRENT_SNAPSHOT) {
-        return validateRecord(ids, baseSnapshot, validation);
-      }
-      return snapshots
-          .openSnapshot(getRemainingTime())
-          .thenCompose(snapshot ->
-              validateRecord(ids, snapshot.getTimestamp(), validation)
-                  .whenComplete((_, _) -> snapshot.close()));
-    }
-
-    private CompletableFuture<Long> validateRecord(
-        long[] ids, long afterTimestamp, Submission.ValidationRequired validation) {
-      LogRecord.Commit record = createRecord(ids);
-      CommitAttempt.Validator validator =
-          (after, through, replacements) ->
-              collisionFinder.findCollisions(
-                  record.retractions(), after, through, replacements, getRemainingTime());
-      return attempt.validateAndCommit(
-          new CommitAttempt.Request(
-              record, afterTimestamp, null, resolveReads(reads, ids), validator),
-          validation);
-    }
-
-    private CompletableFuture<NewTermFinder.Result> lookUpTerms(long position) {
-      return limitToDeadline(
+    @Override
+    public CompletableFuture<Candidate> lookUpTerms(long position) {
+      return createCandidate(
           context
               .waitForAppliedOrTimeout(position)
-              .thenCompose(
-                  _ -> newTermFinder.findNewTerms(unknownTerms, position, SearchStarts.NONE)));
+              .thenCompose(_ ->
+                  newTermFinder.findNewTerms(
+                      encoding.unknownTerms(), position, SearchStarts.NONE)));
+    }
+
+    @Override
+    public CompletableFuture<Candidate> checkDeferredTerms(Submission.TermsMayExist refusal) {
+      newTermFinder.recordRefusal(
+          requireNonNull(lastLookup), refusal, commit.adds(), commit.retractions());
+      return lookUpTerms(RangeReader.ANY_SNAPSHOT);
+    }
+
+    @Override
+    public CompletableFuture<List<Key>> findCollisions(
+        LogRecord.Outcome record,
+        long afterTimestamp,
+        long throughTimestamp,
+        List<GraphReplacement> replacements) {
+      return collisionFinder.findCollisions(
+          ((LogRecord.Commit) record).retractions(),
+          afterTimestamp,
+          throughTimestamp,
+          replacements,
+          deadline.getRemaining());
+    }
+
+    void recordPhases(long startNanos) {
+      if (lastLookup != null) {
+        CommitTimer timer = context.environment().getCommitTimer();
+        timer.recordPhase(CommitTimer.Phase.LOOKUP, firstLookupNanos - startNanos);
+        timer.recordPhase(
+            CommitTimer.Phase.SUBMISSION, context.loop().getNanoTime() - firstLookupNanos);
+      }
     }
 
     /** A lookup has a timeout of its own, which may exceed that of the request. */
-    private <T> CompletableFuture<T> limitToDeadline(CompletableFuture<T> lookup) {
-      return Futures.waitAtMost(context.loop(), lookup, getRemainingTime())
+    private CompletableFuture<Candidate> createCandidate(
+        CompletableFuture<NewTermFinder.Result> lookup) {
+      return Futures.waitAtMost(context.loop(), lookup, deadline.getRemaining())
           .thenCompose(_ -> {
             if (!lookup.isDone()) {
-              attempt.getDeadline().checkActive();
+              deadline.checkActive();
             }
             return lookup;
-          });
+          })
+          .thenApply(this::resolvePlaceholders);
     }
 
-    private static @Nullable ReadSet resolveReads(@Nullable ReadSet reads, long[] ids) {
-      return reads == null ? null : reads.resolvePlaceholders(ids);
-    }
-
-    private LogRecord.Commit createRecord(long[] ids) {
-      return new LogRecord.Commit(id, adds, retractions).resolvePlaceholders(ids);
-    }
-
-    private Duration getRemainingTime() {
-      return attempt.getDeadline().getRemaining();
+    private Candidate resolvePlaceholders(NewTermFinder.Result lookup) {
+      if (lastLookup == null) {
+        firstLookupNanos = context.loop().getNanoTime();
+      }
+      lastLookup = lookup;
+      return new Candidate(
+          commit.resolvePlaceholders(lookup.ids()),
+          lookup.newTerms(),
+          reads == null ? null : reads.resolvePlaceholders(lookup.ids()),
+          shapeChecker,
+          shapeChecker == null
+              ? null
+              : shapeChecker
+                  .getInitialCheck()
+                  .resolvePlaceholders(encoding.ids())
+                  .resolvePlaceholders(lookup.ids()));
     }
   }
 }
