@@ -88,6 +88,8 @@ final class RelayFailureTest {
     Submission earlierSubmission = createSubmission(1, relay);
     cluster.startMember(relay);
     settled.recovery().awaitSettled();
+    simulation.runUntil(
+        () -> getTracker(relay).getResponsiveRelay() != null, Duration.ofSeconds(1));
 
     assertThatThrownBy(() -> relaySubmission(relay, earlierSubmission))
         .hasMessageContaining("may precede the start of the relay");

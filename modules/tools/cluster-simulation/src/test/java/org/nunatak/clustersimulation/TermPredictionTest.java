@@ -51,7 +51,8 @@ final class TermPredictionTest {
     CommitTraffic traffic = new CommitTraffic(1, 9, /* termCacheBytes= */ 1 << 13);
     traffic.storeTerms(50_000);
     // An idle leader polls the stored terms only after some seconds.
- traffic.runCommits(50, Duration.ofSeconds(6)); traffic.setOldTermCount(1, areRetracted);
+    traffic.runCommits(50, Duration.ofSeconds(6));
+    traffic.setOldTermCount(1, areRetracted);
 
     CommitTraffic.Result result = traffic.runCommits(1000, Duration.ofSeconds(1));
 

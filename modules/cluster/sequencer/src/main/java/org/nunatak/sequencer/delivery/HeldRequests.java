@@ -9,7 +9,7 @@ import org.nunatak.runtime.EventLoop;
 /** Requests that wait until the log has advanced. Thread-safe. */
 public final class HeldRequests {
   /** A held request is answered within twice this time, so that its sender can detect a failure. */
-  private static final Duration IDLE_INTERVAL = Duration.ofMillis(30);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(35);
 
   private record Request(
       BooleanSupplier canAdvance, long startNanos, Runnable onAdvance, Runnable onIdle) {}
