@@ -1,0 +1,76 @@
+# Stages in pieces
+
+## Problem
+
+With 12 billion triples on 48 machines, a large join took ten times its CPU time divided by the cores. Each node had one task per stage, whose share was fixed
+beforehand, and a seventh of the machines got under half of their CPU time. A backup started only once three quarters of the tasks had ended, and repeated a whole share.
+One exchange hashed a key with four values, and a query that timed out returned no profile.
+
+## Design
+
+A stage has partitions, and the coordinator forms pieces from them: small ones are merged and large ones split by their senders, by their exact sizes. A task runs one piece.
+A node has two tasks, and gets the next piece when one ends. A piece has one output, that of its first task to finish, so no combination of tasks can count a row twice.
+
+| Option | Outcome |
+|---|---|
+| One long task per node, whose threads claim pieces from the coordinator | Not built. It keeps one partial aggregate per node, but a paused node delays all its finished pieces, and a partitioned table cannot follow its rows |
+| Tasks of several pieces, large at first | Not built. A slow node's first task then needs a partial repeat, which is the rule that gave wrong answers in 0.4.0 |
+| One piece per task (chosen) | The costs of a task must be small, so the following were needed |
+
+| Cost of many tasks | Remedy |
+|---|---|
+| Each would pull and build the broadcast tables | `SharedStage` has them, with the terms and the steps. A cancelled task stops like a LIMIT, since a failure would spread to the tables that it is helping to build |
+| Each output would be a source for each receiver | One call reads all of a node's outputs for a piece |
+| A buffer and a spill file per destination | `BlockBuffer` has chunks for all destinations, and an index |
+| The coordinator handles 0.65 ms per call, one at a time | A piece has at least five times its fixed costs, in which that call counts once per node. At most 12 per node serve the balance |
+| A partial grouping returns its keys once per piece | That is part of the fixed costs |
+| Repeats take cores from other queries | At most a sixth of the pieces is repeated, and the loser is cancelled |
+
+Pieces also bound memory: a stage gets as many as its divided hash tables need, up to 64 per node. That mattered more than the balance, because building a table in spill files takes about 1,000 ns per row instead of 32.
+The planner had charged a factor of 8 for that. It now charges 30, adds up the whole tables of a stage, and sizes exchanged tables exactly.
+
+The coordinator samples the objects of large patterns, and routes by the key whose most frequent value is rarest. A grouping no longer relies on a partitioning by a key with a frequent value.
+`NodeWeights`, the weighted buckets and the fixed nodes of slices are deleted. So a node no longer scans the same part of its read copy in each run; the effect on the page cache was not measured.
+
+## Measurements
+
+In `StageSimulationTest`, 12 nodes need 100 ms for a stage, and two are five times slower: 500 ms without replicas, about 250 with one piece per node, and under 185 with four. The limit is 115.
+
+Twelve local nodes with 50 million triples, 2 GB and two cores each, no copies and a round trip of 3 ms. The machine's load was 50 to 290 on 32 cores, so times are omitted.
+CPU time is that of the query threads, the median of three runs in one start of each build. Bytes are those on the loopback interface. All 36 queries had equal answers.
+
+| Query | CPU s: 0.5.0; pieces | MB | Cause |
+|---|---|---|---|
+| Triangles of 3.4 million citations | 17.2; 2.9 | 41; 34 | No broadcast table spills |
+| Triangles of 1.2 million interactions | 5.0; 1.3 | 24; 19 | The same |
+| Two citation hops, distinct | 3.8; 4.1 | 36; 43 | Smaller blocks |
+| Distinct objects per predicate | 2.6; 3.0 | 14; 18 | The same |
+| `large-star`, in 52 pieces | 0.94; 1.19, and 1.04; 1.07 in another pair | 1.2; 1.5 | |
+| `large-subqueries` | 0.62; 0.69 | 5.6; 5.2 | One exchange fewer, and none by the key with four values |
+| Geometric mean of 16 | 1.34; 1.19 | 9.2; 10.0 | |
+
+So **pieces cost about a tenth more CPU time and bytes where nothing spilled.** With two nodes paused two thirds of the time, eight queries kept 0.70 of their rate before and 0.78 after
+(four alternating rounds, one start each). On a machine that busy, a paused node loses less than it would on cores of its own, so neither figure says much.
+
+The first version ran on 48 machines with a billion triples. The eight shapes took 0.78 s alone and 1.0 s in the working day, as geometric means, with 5% of the tasks cancelled and no failed attempt.
+That is still 8 to 10 times their CPU time divided by the cores, and **the busiest node had 1.9 to 8 times the mean**. There is no run of 0.5.0 at that size.
+
+## Failures and wrong guesses
+
+- **One `large-star` of that day took 29 s.** Nine nodes each wrote 3 GB of spill files. Each task derived its own steps if another fragment had displaced the cached one, and so built the broadcast table again. That is the likely cause; the stage is now derived once per node.
+- **Reading a star's predicates in one pass** would gain little: storage was 8% of the samples of all shapes, and 12% in `large-star`. The pairs of its merge joins had about as many, so those got a path for distinct keys. Its gain was not measured alone.
+- A planted acceptance of the second result of a piece failed 14 simulation tests and all of `AdaptiveStagesTest`. Forced stages repeat every piece in a third of the cases, so the differential tests race tasks too.
+- Negative times in analyzed plans came from deferred work: a step subtracted the time of its successors without having counted the task in which they ran.
+
+## Remaining, by expected gain
+
+1. **Placement.** Pieces even out the replicas of a range, not the groups. A kind of subjects or a predicate is one run of ranges, and sending its rows to idle nodes costs the holder about as much as joining them.
+   [Stripes](exchange-traffic.md#stripes-of-subjects) would give such stages three to four times the nodes, and cost a short query [about one call](forwarded-lookups.md#adjacency). Measure both on the working day.
+2. **Budgets.** Beside short queries, large joins get half of the cores and 62 MB/s per sender, whatever they cost those queries. Loads now follow the delay that they cause (`isDelayedByLoad`); exchanges and long queries could too.
+   The burst of an exchange was cut from 16 to 3 MB by calculation only.
+3. **Overlapping stages.** A piece of a splittable stage could start once some senders have ended. That suits lookups, string filters and broadcast joins. A divided table would be built once per wave unless its node kept it, and a grouping needs all rows.
+   The pieces of a stage would no longer be fixed at its start, which the recomputation of lost rows assumes. It gains where consecutive stages have different holders.
+4. **A partition whose tables were underestimated still spills.** It could be partitioned again within its task.
+5. **Filters from build sides**, as a broadcast of only the keys. They would gain for tables of 5 to 20 million rows that match few rows of an exchanged scan, which none of the eight shapes has.
+6. **Large results** already have their terms decoded on the lexicon's replicas. 512 MB enter and leave one coordinator at 7 ns per byte each, which explains 7 of the 8.4 s. Only compression, or several coordinators, would help.
+7. A partial grouping that reduces nothing should pass its rows on, and the warm-up runs no stage.
