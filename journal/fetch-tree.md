@@ -12,7 +12,7 @@ only a step's sole replica could forward, an unknown constant took a round of it
 | Part | Rule |
 |---|---|
 | Roots | Every constant subject and VALUES list. For the parts that these do not reach, one constant object: a resource before a literal, and a class only in a union |
-| Groups | A tree enters OPTIONAL and EXISTS but does not leave them, never crosses from one branch of a union to another, and ends at a subquery's LIMIT |
+| Groups | A tree enters OPTIONAL and EXISTS but does not leave them, never crosses from one branch of a union to another, and ends at a subquery's LIMIT if that is under 20 |
 | Filters | A node's branches are followed only if it has the required predicates, constants and ranges of inline values |
 | Width | The replicas of a level forward only if they are at most two. Otherwise they return their next tasks, which the coordinator merges and sends for all branches at once |
 | Constants | The lexicon's replica returns the ID and forwards the tree |

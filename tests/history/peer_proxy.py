@@ -32,7 +32,8 @@ METHODS = (
     ADMIN_METHODS
     + """leader.submit leader.intern leader.progress leader.keepLoadAlive
 leader.getAccessRules leader.getShapeRules leader.readTime log.message log.bulkMessage log.fetch
-log.stream query.read query.runPiece copy.report""".split()
+log.stream log.getChanges query.read query.fetch query.fetchConstants query.forwardFetch
+query.forwardFetch.reply query.runPiece copy.report""".split()
 )
 MODES = ["stall", "stall", "reorder", "duplicate", "lose-response"]
 DELAYS_SECONDS = [0.2, 1, 3, 6, 12, 35]

@@ -51,12 +51,19 @@ public record ChangeWindow(List<ChangeSummary> summaries) {
     return false;
   }
 
+  /**
+   * Returns false if the term at {@code index}, which the older snapshot lacks, is still absent.
+   */
+  public boolean mayMintTerm(TermBatch terms, int index) {
+    return summaries.stream().anyMatch(summary -> summary.mayMintTerm(terms, index));
+  }
+
   /** Replaces each placeholder by a wildcard, or returns false if its term is still absent. */
   private boolean replacePlaceholders(long[] pattern, TermBatch absentTerms) {
     for (int column = 0; column < pattern.length; column++) {
       if (pattern[column] < 0) {
         int index = Placeholders.getTermIndex(pattern[column]);
-        if (summaries.stream().noneMatch(summary -> summary.mayMintTerm(absentTerms, index))) {
+        if (!mayMintTerm(absentTerms, index)) {
           return false;
         }
         pattern[column] = PatternSet.WILDCARD;

@@ -50,6 +50,7 @@ final class QueryTreesTest {
           { ?x :a :k } UNION { ?y :b :k . ?y :c ?x } ?x :d/:e ?z => k: POS(a)[a: SPO(d)[d: SPO(e)]]; k: POS(b)[b: SPO(c)[c: SPO(d)[d: SPO(e)]]]
           :k :a ?x FILTER NOT EXISTS { ?y :b ?x } => k: SPO(a)[a: POS(b)]
           { SELECT ?x { ?x :a :k ; :b ?n } ORDER BY ?n LIMIT 5 } ?x :c ?y => k: POS(a)[a: SPO(b)]
+          { SELECT ?x { ?x :a :k ; :b ?n } ORDER BY ?n LIMIT 50 } ?y :c ?x => k: POS(a)[a: SPO(b), a: POS(c)]
           VALUES ?x { :k :l } ?x :a ?y . ?y :b ?z => k l: SPO(a)[a: SPO(b)]
           :k :a+ ?x . ?x :b ?y . ?y :c ?z => k: SPO(a b)+[b: SPO(c)]
           ?x :a* :k . ?y :b ?x => k: POS(a)+[a: POS(b)]; k: POS(b)

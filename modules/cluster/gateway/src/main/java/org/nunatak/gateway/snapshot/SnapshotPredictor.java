@@ -83,7 +83,8 @@ public final class SnapshotPredictor {
     return window;
   }
 
-  private ChangeWindow findLocalChanges(long afterPosition, long position) {
+  /** Like {@link #findChanges}, from the log that this node has now. */
+  public ChangeWindow findLocalChanges(long afterPosition, long position) {
     if (!isRetained(afterPosition)) {
       return ChangeWindow.UNKNOWN;
     }

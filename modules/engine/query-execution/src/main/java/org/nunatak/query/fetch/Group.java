@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A part of a query whose triple patterns must all match together. */
 final class Group {
   enum Kind {
-    /** The whole query, or a subquery with a LIMIT, whose rows lookups do not follow. */
+    /** The whole query, or a subquery with a small LIMIT, whose rows lookups do not follow. */
     ROOT,
 
     /** The right side of an OPTIONAL, or a test such as EXISTS. */

@@ -20,6 +20,9 @@ public final class PatternGraph {
   private static final int MAX_DEPTH = 32;
   private static final int MAX_VALUE_COUNT = 256;
 
+  /** Most levels have fewer nodes than this, so such a LIMIT seldom spares a lookup. */
+  private static final int MIN_IGNORED_LIMIT = 20;
+
   /** A variable that VALUES binds to the constant {@code operands}. */
   record ValueList(int slot, int[] operands, Group group) {}
 
@@ -66,7 +69,9 @@ public final class PatternGraph {
       case Pattern.Closure closure -> addPath(closure, group);
       case Pattern.Slice slice ->
           addPattern(
-              slice.input(), slice.limit() == Long.MAX_VALUE ? group : Group.createRoot(), depth);
+              slice.input(),
+              slice.limit() >= MIN_IGNORED_LIMIT ? group : Group.createRoot(),
+              depth);
       case Pattern.Modifier modifier -> addPattern(modifier.input(), group, depth);
       case Pattern.PerGraph perGraph -> addPattern(perGraph.input(), group, depth);
       case Pattern.GraphName _, Pattern.Service _ -> {}

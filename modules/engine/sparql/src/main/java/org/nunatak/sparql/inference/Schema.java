@@ -9,12 +9,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.OWL2;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ChangeWindow;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.query.ReadRecorder;
 import org.nunatak.query.algebra.DirectedProperty;
@@ -161,6 +163,14 @@ final class Schema {
       recorder.recordPatterns(listPatterns());
       recorder.recordAbsentVocabulary(vocabulary, vocabularyIds);
     }
+  }
+
+  /** Returns false if a snapshot with this schema still has it after {@code changes}. */
+  boolean mayBeChanged(ChangeWindow changes) {
+    return changes.mayChangePatterns(listPatterns(), TermBatch.EMPTY)
+        || IntStream.range(0, vocabularyIds.length)
+            .anyMatch(index ->
+                vocabularyIds[index] == TermIds.UNBOUND && changes.mayMintTerm(vocabulary, index));
   }
 
   /** Answers a lookup. The snapshot of {@code reader} must have this schema. */

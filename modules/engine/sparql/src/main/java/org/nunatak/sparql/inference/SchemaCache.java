@@ -10,8 +10,8 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.AccountedCache;
 
 /**
- * Finds the schema of a snapshot. It reads one only if the replicas report that the schema
- * statements differ from those of the newest known snapshot. Thread-safe.
+ * Finds the schema of a snapshot. It reads one only if neither the recent log nor the replicas rule
+ * out that the schema statements differ from those of the newest known snapshot. Thread-safe.
  */
 final class SchemaCache {
   private static final int HEAP_DIVISOR = 32;
@@ -128,6 +128,11 @@ final class SchemaCache {
 
     private CompletableFuture<Boolean> compareSnapshots(Version version) {
       Schema schema = version.schema;
+      if (version.timestamp < timestamp
+          && !schema.mayBeChanged(
+              gateway.getSnapshotPredictor().findLocalChanges(version.timestamp, timestamp))) {
+        return CompletableFuture.completedFuture(true);
+      }
       return gateway
           .hasDifferences(
               schema.listPatterns(),
