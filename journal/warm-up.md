@@ -58,3 +58,6 @@ The workload now reconnects after an eighth of its requests, and has a relay. Th
 **The start itself** takes 2.2 s of CPU time on its critical path, of which 1.2 load and link classes, besides the launcher's JVM and the touching of the heap. Opening a replica of 40 million triples (540 MB)
 took 0.17 s, against 0.10 for 2 million, which suggests 2 s at 15 GB. A log voter also scans its retained log, and a killed node replays up to a minute of its write-ahead log.
 The time until a node acknowledges was not measured at full size; its log now has these phases. If it exceeds 6 s, open the segments in parallel in `RecoveredFiles`, and the log beside the replica.
+
+**A restart of all zones in turn**, of 6 nodes behind HAProxy with `stop-zone` as the only check, failed none of 13,600 requests (one run). A stopping node first reports a weight of 0 for a second,
+and hands the leadership to another zone. The machine's load average of 220 made the latencies meaningless.

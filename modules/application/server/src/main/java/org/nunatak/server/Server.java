@@ -75,6 +75,9 @@ public final class Server implements AutoCloseable {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration DISK_POLL_INTERVAL = Duration.ofMillis(10);
 
+  /** Lets load balancers read a weight of 0, so that no request meets a closing connection. */
+  private static final Duration DRAIN_DELAY = Duration.ofSeconds(1);
+
   /** Half is for statements and half for terms. Both are in the system reserve. */
   private static final int MEMTABLE_HEAP_PERCENT = 16;
 
@@ -98,7 +101,7 @@ public final class Server implements AutoCloseable {
   private volatile @Nullable Node node;
   private DoubleSupplier remainingWarmUp = () -> 0;
   private @Nullable UserDirectory userDirectory;
-  private boolean closed;
+  private volatile boolean closed;
 
   public Server(ServerSettings settings, NodeMemory memory) throws IOException {
     this.settings = settings;
@@ -220,7 +223,8 @@ public final class Server implements AutoCloseable {
   private int computeWeightPercent() {
     Node startedNode = node;
     return WeightAgent.computeWeightPercent(
-        startedNode == null ? null : startedNode.getGateway(), remainingWarmUp.getAsDouble());
+        startedNode == null || closed ? null : startedNode.getGateway(),
+        remainingWarmUp.getAsDouble());
   }
 
   public String getUrl() {
@@ -271,6 +275,9 @@ public final class Server implements AutoCloseable {
 
   /** The clients of other nodes may be reading results that this node computes. */
   private void finishRequests() {
+    if (settings.shared.weightAgentEnabled && node != null) {
+      Uninterruptibles.sleepUninterruptibly(DRAIN_DELAY);
+    }
     Deadline deadline = new Deadline(settings.shared.shutdownTimeout);
     if (sparqlService != null) {
       sparqlService.refuseForwardedQueries();

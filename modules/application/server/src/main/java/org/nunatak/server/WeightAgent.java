@@ -41,7 +41,7 @@ final class WeightAgent implements Closeable {
   /**
    * Returns 0 for a node that would forward every query.
    *
-   * @param gateway null until the node has started
+   * @param gateway null while the node is starting or stopping
    */
   static int computeWeightPercent(@Nullable Gateway gateway, double remainingWarmUp) {
     if (gateway == null || gateway.getClusterState().isDedicatedNode(gateway.getNodeId())) {

@@ -22,6 +22,17 @@ public record NodeStatistics(
     @Since(value = 4, ignorable = true) Map<Long, Long> retainedBytesBySnapshot,
     @Since(value = 6, ignorable = true) long delayNanos,
     @Since(value = 6, ignorable = true) double remainingWarmUp) {
+  public NodeStatistics withRemainingWarmUp(double fraction) {
+    return new NodeStatistics(
+        nodeId,
+        usableDiskBytes,
+        stolenCpuFraction,
+        ranges,
+        retainedBytesBySnapshot,
+        delayNanos,
+        fraction);
+  }
+
   /**
    * One replica. Read work counts a seek as 1 and a scanned row as a fraction of that.
    *

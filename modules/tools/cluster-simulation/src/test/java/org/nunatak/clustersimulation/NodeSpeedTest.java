@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.PeerHealth;
 import org.nunatak.rpc.Peer;
 import org.nunatak.simulatedruntime.Simulation;
 
@@ -76,6 +77,21 @@ final class NodeSpeedTest {
     assertThat(isRelay(relay)).isFalse();
 
     simulation.runFor(Duration.ofSeconds(15));
+    assertNoSlowNode();
+  }
+
+  @Test
+  void aRestartedNodeIsColdUntilItsFirstStatistics() {
+    Member restarted = members.getLast();
+    PeerHealth health = getTracker(setup.findLeader()).getPeerHealth();
+    restarted.getMachine().kill();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    setup.getContext().cluster().startMember(restarted);
+    simulation.runUntil(() -> !health.isSuspected(restarted.getNodeId()), Duration.ofSeconds(1));
+    assertThat(health.isSlow(restarted.getNodeId())).isTrue();
+
+    simulation.runFor(Duration.ofSeconds(2));
     assertNoSlowNode();
   }
 

@@ -33,7 +33,11 @@ public final class NodeTracker implements ClusterObservation {
 
   private static final Duration SUSPICION_TIMEOUT = Duration.ofMillis(350);
   private static final Duration REACHABILITY_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * A node whose statistics are older may have restarted, so it counts as cold until its next ones.
+   */
+  private static final Duration STATISTICS_TIMEOUT = Duration.ofMillis(2500);
 
   /**
    * The nodes of a cluster do not all start at once, so this much of their silence is no failure.
@@ -115,6 +119,11 @@ public final class NodeTracker implements ClusterObservation {
         List.of(progressByNode, reportNanosByNode, statisticsByNode, statisticsNanosByNode)) {
       reports.keySet().removeIf(nodeId -> getState().findNode(nodeId) == null);
     }
+    statisticsByNode.replaceAll((nodeId, statistics) ->
+        getNanoTime() - statisticsNanosByNode.getOrDefault(nodeId, startNanos)
+                > STATISTICS_TIMEOUT.toNanos()
+            ? statistics.withRemainingWarmUp(1)
+            : statistics);
     appender.getDiskSpace().removeNodes(nodeId -> getState().findNode(nodeId) == null);
     updateSlowDiskNodes();
   }
@@ -244,23 +253,11 @@ public final class NodeTracker implements ClusterObservation {
         .collect(Collectors.toMap(NodeStatistics::nodeId, NodeStatistics::delayNanos));
   }
 
-  /**
-   * Returns the {@link NodeStatistics#remainingWarmUp} of the reachable nodes. Old statistics may
-   * be those of an earlier process, so they count as 1.
-   */
+  /** Returns the {@link NodeStatistics#remainingWarmUp} of the reachable nodes. */
   public Map<Long, Double> getRemainingWarmUps() {
     return statisticsByNode.values().stream()
         .filter(statistics -> isReachable(statistics.nodeId()))
-        .collect(
-            Collectors.toMap(
-                NodeStatistics::nodeId,
-                statistics ->
-                    getNanoTime()
-                                - statisticsNanosByNode.getOrDefault(
-                                    statistics.nodeId(), startNanos)
-                            > STATISTICS_TIMEOUT.toNanos()
-                        ? 1.0
-                        : statistics.remainingWarmUp()));
+        .collect(Collectors.toMap(NodeStatistics::nodeId, NodeStatistics::remainingWarmUp));
   }
 
   public int countReachableNodes() {
