@@ -30,4 +30,3 @@ Objects are read in ranges, so a file that is overwritten with one of the same s
 | Clients that only send bytes | A client's loader still holds sealed term IDs: samples, graph IDs and the quads with blank nodes. Samples could go at once, since the shuffle already asks the sources for theirs. The others need sessions that keep them and pass them to the retracting session. `LoadCipher` and `LoadEnvelopes` can go when no loader of 0.5.0 is supported |
 | A job that survives a reading node | Let the group accept a new process for a shard whose sessions were never shared |
 | Dry runs and held loads | The group has the receipts before it seals. A held load stores them in a job's checkpoint, keeps the load alive, and reads the sealed rows through `QuadPages.Staged` |
-| `MOVE`, `COPY`, `DROP` and `revert` of large graphs | They still sort on one node. `DistributedRetraction` and a `Shuffle` would serve them, from `BulkWriter.commit` |

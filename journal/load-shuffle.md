@@ -30,6 +30,8 @@ That also keeps it through a change of the leader. Receipts of consecutive segme
 
 **Pages, not whole intervals.** The subjects of one interval often come from a single node, so no share per node can be assumed. A task holds two pages of each node, whatever the skew.
 
+**The reader pays for a page.** At first the source waited for its own share of background work. Beside traffic on 48 machines, 33 s of CPU time then took 35 s on 28 nodes, since every task needs a page of the most throttled one.
+
 **An abandoned shuffle is deleted by its successor.** Its segments carry its ID, and each source remembers which shuffles it has completed.
 
 **The wait for a minority is bounded by the time of a copy.** A replica that is left out copies all its ranges of the load, so leaving it out at once would be worse than waiting. It gets 2 s, plus 10 ms per segment, plus the time that the majority took.
@@ -47,3 +49,6 @@ One session read the whole old graph, through the network and at its share of th
 
 The loader sees one session as before, which is lost if one of its workers is. Tasks omit the unchanged statements in all orders but SPO, and only if the shuffle has the whole load:
 otherwise another session's copy of such a statement would get a new version in some orders only. SPO keeps them for the collision check, so its replicas still merge a replacement.
+
+`DROP`, `CLEAR`, `ADD`, `COPY` and `MOVE` use the same workers. The update only records the transfer and its read, and the workers run at its commit, so that its own node can still do the work if one is lost.
+A graph counts as large if it lies in three ranges, which needs no read.

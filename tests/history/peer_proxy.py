@@ -27,7 +27,8 @@ leader.findOutcome leader.fixLoadSegments leader.internBulk leader.prepareLoad l
 leader.removeJob leader.reservePatterns leader.setAccessRules leader.setShapeBindings
 leader.submitBulk load.findCollision load.forwardReport replica.discardTerms replica.sealLoad
 replica.stageSegment replica.stageTerms replica.discardRun load.beginShuffle load.pollShuffleTask
-load.readShufflePage load.completeShuffle load.cancelShuffle load.retractSpans""".split()
+load.readShufflePage load.completeShuffle load.cancelShuffle load.scanSpans
+load.openScan load.sortScan load.shareScan load.closeScan""".split()
 METHODS = (
     ADMIN_METHODS
     + """leader.submit leader.intern leader.progress leader.keepLoadAlive

@@ -121,6 +121,7 @@ final class DataServices implements AutoCloseable {
                 settings.getRemoteHostPolicy()::isAllowed,
                 dataDirectory.createScratchDirectory("download"),
                 settings.readDefaultPrefixes()));
+    sparqlService.setScanServer(loadService.getScanServer());
     TrafficMetrics trafficMetrics = new TrafficMetrics(registry);
     sparqlService.setTraceListener(trafficMetrics::recordQuery);
     sparqlService.setPhaseListener(trafficMetrics::recordPhases);

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.Futures;
 import org.nunatak.query.QueryEngine;
@@ -209,5 +210,13 @@ public final class SparqlService {
 
   public GraphStore getGraphStore() {
     return graphStore;
+  }
+
+  /**
+   * Lets the replicas of a large graph read it for DROP, CLEAR, ADD, COPY and MOVE. Otherwise this
+   * node does.
+   */
+  public void setScanServer(ScanServer scanServer) {
+    updateRunner.setScanServer(scanServer);
   }
 }

@@ -260,6 +260,10 @@ final class TestCluster implements AutoCloseable {
     return engines.stream().map(QueryEngine::getTextSearch).toList();
   }
 
+  BulkWriters getWriters(int index) {
+    return writers.get(index);
+  }
+
   LocalCluster getCluster() {
     return cluster;
   }

@@ -31,7 +31,7 @@ import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
 import org.nunatak.load.protocol.RequestFrames;
-import org.nunatak.load.retract.RetractionServer;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.shuffle.ShuffleServer;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
@@ -78,7 +78,7 @@ public final class LoadService implements AutoCloseable {
   private final Duration timeout;
   private final BooleanSupplier isNodeReady;
 
-  private final RetractionServer retractionServer;
+  private final ScanServer scanServer;
   private final RetractionCounter retractionCounter;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -111,7 +111,7 @@ public final class LoadService implements AutoCloseable {
     gateway = writers.getGateway();
     retractionCounter = new RetractionCounter(gateway);
     shuffleServer = new ShuffleServer(writers);
-    retractionServer = new RetractionServer(writers, graphScanner, shuffleServer);
+    scanServer = new ScanServer(writers, graphScanner, shuffleServer);
     groups = new LoadGroups(writers, timeout, this::isPartitioned, signer);
     bindMethods();
     for (RpcMethod<InternalLoadMethods.Call, byte[]> method :
@@ -125,6 +125,10 @@ public final class LoadService implements AutoCloseable {
     }
     timer.scheduleWithFixedDelay(
         this::maintainState, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  public ScanServer getScanServer() {
+    return scanServer;
   }
 
   private LoadSigner.History getHistory() {
@@ -381,7 +385,7 @@ public final class LoadService implements AutoCloseable {
     long sessionId = ThreadLocalRandom.current().nextLong(1L << 53);
     sessions.put(
         new SessionKey(user.name(), sessionId),
-        new LoadSession(loaderId, user.name(), writers, retractionServer, shuffleServer));
+        new LoadSession(loaderId, user.name(), writers, scanServer, shuffleServer));
     return new OpenedSession(sessionId, writers.getDocumentEncoder().getWorkerCount());
   }
 
@@ -444,7 +448,7 @@ public final class LoadService implements AutoCloseable {
       lastReadyNanos = System.nanoTime();
     }
     groups.maintainGroups();
-    retractionServer.closeIdleWorkers(timeout);
+    scanServer.closeIdleWorkers(timeout);
     sessions.forEach((key, session) -> {
       if (session.isIdleFor(timeout)) {
         Thread.startVirtualThread(() -> closeSession(key));
@@ -456,7 +460,7 @@ public final class LoadService implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     retractionCounter.close();
-    retractionServer.close();
+    scanServer.close();
     shuffleServer.close();
     groups.close();
     List.copyOf(sessions.keySet()).forEach(this::closeSession);

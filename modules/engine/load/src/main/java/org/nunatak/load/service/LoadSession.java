@@ -35,8 +35,9 @@ import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadSummary;
 import org.nunatak.load.protocol.TextDigest;
-import org.nunatak.load.retract.DistributedRetraction;
-import org.nunatak.load.retract.RetractionServer;
+import org.nunatak.load.scan.DistributedScan;
+import org.nunatak.load.scan.ScanAction;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.service.LoadEnvelopes.StagedSegments;
 import org.nunatak.load.shuffle.SharedRuns;
 import org.nunatak.load.shuffle.Shuffle;
@@ -74,7 +75,7 @@ final class LoadSession implements AutoCloseable {
   private final BulkWriter writer;
   private final RequestAccount memory;
   private final BlankQuadBuffer blankQuads;
-  private final DistributedRetraction retraction;
+  private final DistributedScan retraction;
   private final ShuffleServer shuffleServer;
 
   /** Guarded by {@link #blankQuads}. */
@@ -119,7 +120,7 @@ final class LoadSession implements AutoCloseable {
       long loaderId,
       String user,
       BulkWriters writers,
-      RetractionServer retractionServer,
+      ScanServer scanServer,
       ShuffleServer shuffleServer) {
     this.shuffleServer = shuffleServer;
     this.loaderId = loaderId;
@@ -129,7 +130,7 @@ final class LoadSession implements AutoCloseable {
     writer = writers.createWriter();
     memory = gateway.getMemory().openRequest(user);
     blankQuads = new BlankQuadBuffer(memory);
-    retraction = new DistributedRetraction(retractionServer, writer, blankQuads);
+    retraction = new DistributedScan(scanServer, writer, blankQuads);
     provisionalQuads = new ProvisionalQuadBuffer(blankQuads, encoder::createProvisionalNodes);
   }
 
@@ -299,7 +300,7 @@ final class LoadSession implements AutoCloseable {
     synchronized (this) {
       clearedGraphIds.addAll(LongArrayList.wrap(graphIds));
     }
-    return retraction.retractGraphs(graphIds, getBaseSnapshot());
+    return retraction.scanGraphs(graphIds, getBaseSnapshot(), ScanAction.REPLACE);
   }
 
   private CompletableFuture<Snapshot> openSnapshot(long timestamp) {

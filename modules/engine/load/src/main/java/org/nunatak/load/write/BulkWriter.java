@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
@@ -45,6 +46,13 @@ public final class BulkWriter implements AutoCloseable {
   private static final int PREDICATE_COLUMN = 1;
   private static final int GRAPH_COLUMN = 3;
   private static final int ROWS_PER_SAMPLE = 1024;
+
+  /**
+   * The segments of a commit, with the arguments of {@link BulkCommits.Publication} that describe
+   * their rows.
+   */
+  public record StagedRows(
+      List<Receipt> receipts, long[] addScope, @Nullable RetractionCheck check) {}
 
   private final BulkWriters node;
   private final RunFile file;
@@ -157,12 +165,32 @@ public final class BulkWriter implements AutoCloseable {
       @Nullable IdempotencyKey idempotencyKey,
       String user,
       Deadline deadline) {
-    BulkCommit commit =
-        node.getGateway().getBulkCommits().beginLoad(finishSorting(), Duration.ZERO);
-    List<Receipt> receipts;
+    return commitRows(
+        finishSorting(),
+        loadId ->
+            new StagedRows(
+                stage(loadId, deadline), listAddScope(), getRetractionCheck(baseSnapshot)),
+        reads,
+        idempotencyKey,
+        user,
+        deadline);
+  }
+
+  /**
+   * Like {@link #commit}, for the rows that {@code stager} stages in the load with the given ID.
+   */
+  public long commitRows(
+      List<KeySample> samples,
+      LongFunction<StagedRows> stager,
+      @Nullable ReadSet reads,
+      @Nullable IdempotencyKey idempotencyKey,
+      String user,
+      Deadline deadline) {
+    BulkCommit commit = node.getGateway().getBulkCommits().beginLoad(samples, Duration.ZERO);
+    StagedRows rows;
     try {
       long loadId = Futures.await(commit.getLoadId(), deadline);
-      receipts = stage(loadId, deadline);
+      rows = stager.apply(loadId);
       publicationGuard.accept(loadId);
       deadline.beginCommit();
     } catch (RuntimeException | Error failure) {
@@ -175,12 +203,7 @@ public final class BulkWriter implements AutoCloseable {
             .publishLoad(
                 commit,
                 new BulkCommits.Publication(
-                        receipts,
-                        listPatterns(addScope),
-                        getRetractionCheck(baseSnapshot),
-                        reads,
-                        idempotencyKey,
-                        user)
+                        rows.receipts(), rows.addScope(), rows.check(), reads, idempotencyKey, user)
                     .withAuthorization(deadline.getAuthorization()),
                 readableGraphs,
                 deadline.getRemaining()),
@@ -198,6 +221,11 @@ public final class BulkWriter implements AutoCloseable {
     retractions.startSort();
     sorts.forEach(Futures::await);
     sorts.clear();
+  }
+
+  /** Returns patterns that cover all added quads. */
+  public long[] listAddScope() {
+    return listPatterns(addScope);
   }
 
   private long[] listPatterns(PatternSet scope) {

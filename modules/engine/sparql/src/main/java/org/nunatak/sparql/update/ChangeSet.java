@@ -1,5 +1,7 @@
 package org.nunatak.sparql.update;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -11,9 +13,12 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.load.blank.BlankQuadBuffer;
+import org.nunatak.load.scan.GraphTransfers;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.IdempotencyKey;
@@ -85,6 +90,7 @@ final class ChangeSet implements AutoCloseable {
 
   private @Nullable BulkWriter bulkWriter;
   private @Nullable BlankQuadBuffer blankQuads;
+  private @Nullable GraphTransfers transfers;
   private long reservedCount;
   private long addedCount;
   private long retractedCount;
@@ -118,6 +124,35 @@ final class ChangeSet implements AutoCloseable {
   /** Returns whether a later operation may look up the terms that this one adds. */
   boolean retainsAdds() {
     return retainsAdds;
+  }
+
+  /** Enables {@link #mayTransferGraphs}, unless {@code scanServer} is null. */
+  void setScanServer(@Nullable ScanServer scanServer) {
+    transfers = scanServer == null ? null : new GraphTransfers(scanServer);
+  }
+
+  /**
+   * Returns whether {@link #transferGraph} may take large graphs: no operation precedes this one or
+   * depends on it.
+   */
+  boolean mayTransferGraphs() {
+    return transfers != null && operationIndex == 1 && !retainsAdds;
+  }
+
+  boolean isLargeGraph(long graphId) {
+    return requireNonNull(transfers).isLargeGraph(graphId);
+  }
+
+  /** See {@link GraphTransfers#addTransfer}. */
+  void transferGraph(long sourceId, @Nullable Long destinationId, boolean retracts) {
+    if (retracts) {
+      writeCheck.accept(new long[] {0, 0, 0, sourceId}, 1);
+    }
+    if (destinationId != null) {
+      writeCheck.accept(new long[] {0, 0, 0, destinationId}, 1);
+    }
+    requireNonNull(transfers).addTransfer(sourceId, destinationId, retracts);
+    getBulkWriter();
   }
 
   /** See {@link BulkWriter#markReplacement}. {@code buffer} gets the retracted quads. */
@@ -205,12 +240,12 @@ final class ChangeSet implements AutoCloseable {
 
   /** Returns the number of added quads, including repeated ones. */
   long getAddedCount() {
-    return addedCount;
+    return addedCount + (transfers == null ? 0 : transfers.getAddedCount());
   }
 
   /** Returns the number of retracted quads, including repeated ones. */
   long getRetractedCount() {
-    return retractedCount;
+    return retractedCount + (transfers == null ? 0 : transfers.getRetractedCount());
   }
 
   /** Returns the changes that later operations need, or null if there is none. */
@@ -236,8 +271,22 @@ final class ChangeSet implements AutoCloseable {
         key, user, baseSnapshot, listHeapAdds(), toIds(retractions), deferredTerms.buildView());
   }
 
+  /** Commits changes that are {@link #isBulk}, like {@link BulkWriter#commit}. */
+  long commitInBulk(
+      TermDictionary dictionary,
+      long baseSnapshot,
+      @Nullable ReadSet reads,
+      @Nullable IdempotencyKey key,
+      RequestOptions options) {
+    BulkWriter writer = finishBulkWriter(dictionary);
+    return transfers == null || transfers.isEmpty()
+        ? writer.commit(baseSnapshot, reads, key, options.user(), options.deadline())
+        : transfers.commitWith(
+            writer, baseSnapshot, reads, key, options.user(), options.deadline());
+  }
+
   /** Moves the remaining changes to the bulk writer, and returns it. */
-  BulkWriter finishBulkWriter(TermDictionary dictionary) {
+  private BulkWriter finishBulkWriter(TermDictionary dictionary) {
     long[] addedIds =
         Placeholders.resolve(listHeapAdds(), dictionary.internTerms(deferredTerms.buildView()));
     BulkWriter writer = getBulkWriter();

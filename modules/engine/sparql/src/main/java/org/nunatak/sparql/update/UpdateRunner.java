@@ -19,6 +19,7 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.encode.ProvisionalNodes;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
@@ -54,6 +55,7 @@ public final class UpdateRunner {
   private final DefaultPrefixes prefixes;
   private final ShapeCache<UpdateSyntax, UpdateShape> shapeCache;
   private final ShapeCache<QuerySyntax, PreparedQuery> conditionCache;
+  private volatile @Nullable ScanServer scanServer;
 
   public UpdateRunner(
       QueryRunner runner,
@@ -78,6 +80,10 @@ public final class UpdateRunner {
             bulkWriters.getGateway().getMemory(),
             prefixes,
             syntax -> new UpdateShape(syntax, runner.getEngine(), loader));
+  }
+
+  public void setScanServer(ScanServer scanServer) {
+    this.scanServer = scanServer;
   }
 
   /** Evaluates an update request, which blocks, and returns its future commit timestamp. */
@@ -115,6 +121,7 @@ public final class UpdateRunner {
     try (UpdateTransaction transaction =
         new UpdateTransaction(
             runner, bulkWriters, options, digest, false, retry.getChainMember())) {
+      transaction.setScanServer(scanServer);
       DataUpdate data = evaluateRequest(text, transaction, retry, () -> isParsed.set(true));
       if (transaction.isChainable()) {
         retry.allowChaining();
@@ -297,6 +304,9 @@ public final class UpdateRunner {
               retry -> {
                 try (UpdateTransaction transaction =
                     new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
+                  // The new statements of a replacement are compared with the old ones on this
+                  // node.
+                  transaction.setScanServer(documents.isEmpty() ? scanServer : null);
                   boolean existed =
                       transaction.prepareReplacement(graph, !documents.isEmpty(), blankNodes);
                   digest.setGraphExisted(existed);

@@ -29,6 +29,8 @@ import org.nunatak.load.parse.ParseLimits;
 import org.nunatak.load.parse.PatchParser;
 import org.nunatak.load.parse.RdfParser;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.load.scan.GraphTransfers;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.DocumentEncoder;
 import org.nunatak.protocol.Futures;
@@ -54,6 +56,7 @@ import org.nunatak.sparql.syntax.GraphPatterns;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
+import org.nunatak.term.TermIds;
 
 /** The reads and writes of one request, at one base snapshot. */
 final class UpdateTransaction implements AutoCloseable {
@@ -138,6 +141,14 @@ final class UpdateTransaction implements AutoCloseable {
 
   RequestOptions getOptions() {
     return options;
+  }
+
+  /**
+   * Lets the replicas read the large graphs of {@link #transferGraph}, unless {@code scanServer} is
+   * null.
+   */
+  void setScanServer(@Nullable ScanServer scanServer) {
+    changes.setScanServer(scanServer);
   }
 
   /** Records a SERVICE or a LOAD, which must neither see nor delay the other updates of a chain. */
@@ -347,11 +358,13 @@ final class UpdateTransaction implements AutoCloseable {
    * graphs.
    */
   private void requireStatementsOf(Node graph) {
-    replacementCheck =
-        new ReplacementCheck(
-            GraphPatterns.isDefaultGraph(graph)
-                ? IndexOrder.DEFAULT_GRAPH
-                : dictionary.internTerms(TermBatch.fromNodes(List.of(graph)))[0]);
+    replacementCheck = new ReplacementCheck(internGraph(graph));
+  }
+
+  private long internGraph(Node graph) {
+    return GraphPatterns.isDefaultGraph(graph)
+        ? IndexOrder.DEFAULT_GRAPH
+        : dictionary.internTerms(TermBatch.fromNodes(List.of(graph)))[0];
   }
 
   /** Adds the statements of {@code source} to {@code destination}, if any, and may retract them. */
@@ -359,10 +372,35 @@ final class UpdateTransaction implements AutoCloseable {
     if (retracts) {
       clearedGraphs.add(source);
     }
+    long sourceId = findLargeGraphId(source);
+    if (sourceId != TermIds.UNBOUND) {
+      readRecorder.recordPatterns(GraphTransfers.createGraphPattern(sourceId));
+      changes.transferGraph(
+          sourceId, destination == null ? null : internGraph(destination), retracts);
+      return;
+    }
     modifyStatements(
         Modification.compileTransfer(runner.getEngine(), source, destination, retracts),
         DatasetClause.STORED,
         TermBatch.EMPTY);
+  }
+
+  /**
+   * Returns the ID of a named graph that its replicas should read, or else {@link TermIds#UNBOUND}.
+   */
+  private long findLargeGraphId(Node graph) {
+    if (!changes.mayTransferGraphs()
+        || chain != null
+        || graph.isVariable()
+        || GraphPatterns.isDefaultGraph(graph)) {
+      return TermIds.UNBOUND;
+    }
+    long graphId =
+        dictionary.findIds(TermBatch.fromNodes(List.of(graph)), getSnapshot().getTimestamp())[0];
+    // A graph that the user may not read has no statements.
+    return graphId != TermIds.UNBOUND && changes.isLargeGraph(graphId) && hasStatements(graph)
+        ? graphId
+        : TermIds.UNBOUND;
   }
 
   /**
@@ -520,9 +558,7 @@ final class UpdateTransaction implements AutoCloseable {
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet =
         createReadSet(templateWriter.internTerms(reads.terms(), reads.patterns()), retry);
-    return changes
-        .finishBulkWriter(dictionary)
-        .commit(getBaseSnapshot(), readSet, digest.getKey(), options.user(), options.deadline());
+    return changes.commitInBulk(dictionary, getBaseSnapshot(), readSet, digest.getKey(), options);
   }
 
   /** A request that names its snapshot asks for a conflict if anything that it read has changed. */

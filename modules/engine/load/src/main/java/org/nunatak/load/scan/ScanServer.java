@@ -1,4 +1,4 @@
-package org.nunatak.load.retract;
+package org.nunatak.load.scan;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -19,6 +19,7 @@ import org.nunatak.load.shuffle.ShuffleServer;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
@@ -27,11 +28,10 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 
 /**
- * Hosts the workers that retract this node's part of replaced graphs for a {@link
- * DistributedRetraction}. Its methods need cluster version 6, and are harmless to repeat.
- * Thread-safe.
+ * Hosts the workers that read this node's part of some graphs for a {@link DistributedScan}. Its
+ * methods need cluster version 6, and are harmless to repeat. Thread-safe.
  */
-public final class RetractionServer implements AutoCloseable {
+public final class ScanServer implements AutoCloseable {
   private static final int MAX_WORKER_COUNT = 256;
 
   /** A request ends after about this time, so that a faster replica can continue its spans. */
@@ -43,9 +43,16 @@ public final class RetractionServer implements AutoCloseable {
   /** {@code sharerCount} is the number of writers that divide the guaranteed rate. */
   record Poll(long workerId, long sharerCount) {}
 
-  record Scan(long workerId, List<Span> spans, long snapshot, boolean returnsBlankQuads) {}
+  record Scan(
+      long workerId,
+      List<Span> spans,
+      long snapshot,
+      ScanAction action,
+      boolean returnsBlankQuads) {}
 
   record ScanResult(long quadCount, long[] blankQuads, List<List<Span>> remainingRequests) {}
+
+  record Samples(List<KeySample> samples) {}
 
   record Sharing(long workerId, long loadId, long snapshot) {}
 
@@ -54,32 +61,35 @@ public final class RetractionServer implements AutoCloseable {
    * without polls.
    */
   static final RpcMethod<Long, Long> OPEN_WORKER =
-      RpcMethod.of("load.openRetraction", Long.class, Long.class);
+      RpcMethod.of("load.openScan", Long.class, Long.class);
 
   static final RpcMethod<Poll, Empty> POLL_WORKER =
-      RpcMethod.of("load.pollRetraction", Poll.class, Empty.class);
+      RpcMethod.of("load.pollScan", Poll.class, Empty.class);
 
-  /** Retracts the first statements of some spans. */
-  static final RpcMethod<Scan, ScanResult> RETRACT_SPANS =
-      RpcMethod.ofBulk("load.retractSpans", Scan.class, ScanResult.class);
+  /** Applies an action to the first statements of some spans. */
+  static final RpcMethod<Scan, ScanResult> SCAN_SPANS =
+      RpcMethod.ofBulk("load.scanSpans", Scan.class, ScanResult.class);
 
   /**
-   * Follows all retractions. Returns the ID of the worker's {@link SharedRuns}, which is the same
-   * for each call.
+   * Follows all scans. Returns the ID of the worker's {@link SharedRuns}, which is the same for
+   * each call.
    */
   static final RpcMethod<Sharing, Long> SHARE_WORKER =
-      RpcMethod.of("load.shareRetraction", Sharing.class, Long.class);
+      RpcMethod.of("load.shareScan", Sharing.class, Long.class);
+
+  static final RpcMethod<Long, Samples> SORT_WORKER =
+      RpcMethod.ofBulk("load.sortScan", Long.class, Samples.class);
 
   static final RpcMethod<Long, Empty> CLOSE_WORKER =
-      RpcMethod.of("load.closeRetraction", Long.class, Empty.class);
+      RpcMethod.of("load.closeScan", Long.class, Empty.class);
 
   final BulkWriters writers;
   final GraphScanner scanner;
-  private final ShuffleServer shuffleServer;
+  final ShuffleServer shuffleServer;
   private final Map<Long, Worker> workersById = new ConcurrentHashMap<>();
 
   /** Registers its methods, so every node must create exactly one. */
-  public RetractionServer(BulkWriters writers, GraphScanner scanner, ShuffleServer shuffleServer) {
+  public ScanServer(BulkWriters writers, GraphScanner scanner, ShuffleServer shuffleServer) {
     this.writers = writers;
     this.scanner = scanner;
     this.shuffleServer = shuffleServer;
@@ -90,7 +100,9 @@ public final class RetractionServer implements AutoCloseable {
           getWorker(poll.workerId()).writer.setRateShare(1.0 / (double) poll.sharerCount());
           return Empty.INSTANCE;
         });
-    registerMethod(RETRACT_SPANS, this::retractSpans);
+    registerMethod(SCAN_SPANS, this::scanSpans);
+    registerMethod(
+        SORT_WORKER, workerId -> new Samples(getWorker(workerId).writer.finishSorting()));
     registerMethod(SHARE_WORKER, sharing -> getWorker(sharing.workerId()).shareRuns(sharing));
     registerMethod(CLOSE_WORKER, this::closeWorker);
   }
@@ -109,11 +121,11 @@ public final class RetractionServer implements AutoCloseable {
     if (workersById.size() >= MAX_WORKER_COUNT) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE,
-          "the node has reached its limit of %d retractions".formatted(MAX_WORKER_COUNT));
+          "the node has reached its limit of %d scans".formatted(MAX_WORKER_COUNT));
     }
     long workerId = ThreadLocalRandom.current().nextLong();
     Worker worker = new Worker();
-    worker.writer.markReplacement();
+
     worker.writer.setRateShare(1.0 / (double) sharerCount);
     workersById.put(workerId, worker);
     return workerId;
@@ -124,13 +136,13 @@ public final class RetractionServer implements AutoCloseable {
     if (worker == null) {
       throw new StoreException(
           StoreException.Code.CANCELLED,
-          "retraction %d has expired, or the node has restarted".formatted(workerId));
+          "scan %d has expired, or the node has restarted".formatted(workerId));
     }
     worker.lastContactNanos = System.nanoTime();
     return worker;
   }
 
-  private ScanResult retractSpans(Scan scan) {
+  private ScanResult scanSpans(Scan scan) {
     BulkWriter writer = getWorker(scan.workerId()).writer;
     Deadline scanEnd = new Deadline(SCAN_DURATION);
     LongAdder quadCount = new LongAdder();
@@ -143,7 +155,7 @@ public final class RetractionServer implements AutoCloseable {
               scan.snapshot(),
               Deadline.createUnlimited(),
               quads -> {
-                writer.retractQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
+                scan.action().writeQuads(quads, writer);
                 quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
                 if (scan.returnsBlankQuads()) {
                   BlankQuadBuffer.selectBlankQuads(quads, blankQuads);

@@ -1,4 +1,4 @@
-package org.nunatak.load.retract;
+package org.nunatak.load.scan;
 
 import com.google.common.collect.Iterables;
 import java.time.Duration;
@@ -22,6 +22,7 @@ import org.nunatak.load.protocol.NodeCalls;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.PeerMonitor;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.RetryPolicy;
@@ -32,11 +33,11 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 
 /**
- * Retracts all statements of some graphs for one session. The session's own writer gets the first
- * ones. Workers on the replicas of the others take spans as they become free, and keep their rows
- * until a shuffle reads them. The loss of any worker fails it as a whole. Thread-safe.
+ * Passes all statements of some graphs to writers, for one session or update. Its own writer gets
+ * the first ones. Workers on the replicas of the others take spans as they become free, and keep
+ * their rows until a shuffle reads them. The loss of any worker fails it as a whole. Thread-safe.
  */
-public final class DistributedRetraction implements AutoCloseable {
+public final class DistributedScan implements AutoCloseable {
   private static final int REQUESTS_PER_WORKER = 3;
   private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(10);
 
@@ -46,10 +47,10 @@ public final class DistributedRetraction implements AutoCloseable {
   private static final RetryPolicy RETRY_POLICY =
       RetryPolicy.BULK.withOutageTimeout(Duration.ofSeconds(5));
 
-  private final RetractionServer server;
+  private final ScanServer server;
   private final Gateway gateway;
   private final BulkWriter writer;
-  private final BlankQuadBuffer blankQuads;
+  private final @Nullable BlankQuadBuffer blankQuads;
   private final Deadline deadline = Deadline.createUnlimited();
   private final Map<Long, CompletableFuture<Long>> workerIdsByNode = new ConcurrentHashMap<>();
   private final Set<Long> polledNodeIds = ConcurrentHashMap.newKeySet();
@@ -57,9 +58,9 @@ public final class DistributedRetraction implements AutoCloseable {
   private volatile int sessionCount = 1;
   private volatile boolean isShared;
 
-  /** {@code blankQuads} gets the retracted quads with blank nodes, under its own lock. */
-  public DistributedRetraction(
-      RetractionServer server, BulkWriter writer, BlankQuadBuffer blankQuads) {
+  /** {@code blankQuads} gets the scanned quads with blank nodes, under its own lock. */
+  public DistributedScan(
+      ScanServer server, BulkWriter writer, @Nullable BlankQuadBuffer blankQuads) {
     this.server = server;
     this.writer = writer;
     this.blankQuads = blankQuads;
@@ -69,7 +70,7 @@ public final class DistributedRetraction implements AutoCloseable {
   /**
    * Returns the number of statements. All calls must read the same pinned {@code snapshot}. Blocks.
    */
-  public long retractGraphs(long[] graphIds, long snapshot) {
+  public long scanGraphs(long[] graphIds, long snapshot, ScanAction action) {
     if (isShared) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT, "the session's retractions are already being staged");
@@ -80,44 +81,52 @@ public final class DistributedRetraction implements AutoCloseable {
     while (!requests.isEmpty()
         && (isSmall || gateway.getTransport().getClusterVersion().getActiveVersion() < 6)) {
       isSmall =
-          retractPage(requests, snapshot, quadCount)
+          scanPageLocally(requests, snapshot, action, quadCount)
               && quadCount.sum() < GraphScanner.PAGE_ROW_COUNT;
     }
-    retractOnReplicas(requests, snapshot, quadCount);
+    scanOnReplicas(requests, snapshot, action, quadCount);
     while (!requests.isEmpty()) {
-      retractPage(requests, snapshot, quadCount);
+      scanPageLocally(requests, snapshot, action, quadCount);
     }
     return quadCount.sum();
   }
 
   /** Returns whether the page has finished its request. */
-  private boolean retractPage(Deque<List<Span>> requests, long snapshot, LongAdder quadCount) {
+  private boolean scanPageLocally(
+      Deque<List<Span>> requests, long snapshot, ScanAction action, LongAdder quadCount) {
     return !requests.addAll(
         server.scanner.scanPage(
             requests.remove(),
             snapshot,
             deadline,
             quads -> {
-              writer.retractQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
+              action.writeQuads(quads, writer);
               addBlankQuads(quads);
               quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
             }));
   }
 
   private void addBlankQuads(long[] quads) {
+    if (blankQuads == null) {
+      return;
+    }
     synchronized (blankQuads) {
       blankQuads.addStoredQuads(quads, quads.length / IndexOrder.COLUMN_COUNT);
     }
   }
 
   private boolean needsBlankQuads() {
+    if (blankQuads == null) {
+      return false;
+    }
     synchronized (blankQuads) {
       return blankQuads.isComplete();
     }
   }
 
   /** Leaves the requests that no healthy replica can take. */
-  private void retractOnReplicas(Deque<List<Span>> requests, long snapshot, LongAdder quadCount) {
+  private void scanOnReplicas(
+      Deque<List<Span>> requests, long snapshot, ScanAction action, LongAdder quadCount) {
     RangeMap rangeMap = gateway.getClusterState().getRangeMap();
     Function<List<Span>, List<Long>> findVoters =
         request ->
@@ -145,7 +154,7 @@ public final class DistributedRetraction implements AutoCloseable {
                 for (List<Span> request = firstRequest;
                     request != null;
                     request = requestSource.get()) {
-                  RetractionServer.ScanResult result = retractOnNode(nodeId, request, snapshot);
+                  ScanServer.ScanResult result = scanOnNode(nodeId, request, snapshot, action);
                   quadCount.add(result.quadCount());
                   synchronized (requests) {
                     requests.addAll(result.remainingRequests());
@@ -166,25 +175,36 @@ public final class DistributedRetraction implements AutoCloseable {
     }
   }
 
-  private RetractionServer.ScanResult retractOnNode(long nodeId, List<Span> spans, long snapshot) {
+  private ScanServer.ScanResult scanOnNode(
+      long nodeId, List<Span> spans, long snapshot, ScanAction action) {
     long sharerCount = countRateSharers();
     long workerId =
         awaitUnlessLost(
             workerIdsByNode.computeIfAbsent(
                 nodeId,
-                _ ->
-                    callWorker(
-                        nodeId, RetractionServer.OPEN_WORKER, sharerCount, CONTROL_TIMEOUT)));
-    RetractionServer.ScanResult result =
+                _ -> callWorker(nodeId, ScanServer.OPEN_WORKER, sharerCount, CONTROL_TIMEOUT)));
+    ScanServer.ScanResult result =
         awaitUnlessLost(
             callWorker(
                 nodeId,
-                RetractionServer.RETRACT_SPANS,
-                new RetractionServer.Scan(
-                    workerId, List.copyOf(spans), snapshot, needsBlankQuads()),
+                ScanServer.SCAN_SPANS,
+                new ScanServer.Scan(
+                    workerId, List.copyOf(spans), snapshot, action, needsBlankQuads()),
                 WORK_TIMEOUT));
     addBlankQuads(result.blankQuads());
     return result;
+  }
+
+  /** Sorts the rows of the workers, and returns their key samples. Blocks. */
+  List<KeySample> finishSorting() {
+    List<CompletableFuture<ScanServer.Samples>> responses = new ArrayList<>();
+    workerIdsByNode.forEach((nodeId, workerId) ->
+        responses.add(
+            workerId.thenCompose(
+                id -> callWorker(nodeId, ScanServer.SORT_WORKER, id, WORK_TIMEOUT))));
+    return awaitUnlessLost(Futures.collect(responses)).stream()
+        .flatMap(response -> response.samples().stream())
+        .toList();
   }
 
   /** Offers the rows of the workers, if any, to the shuffles of a load. Blocks. */
@@ -197,10 +217,12 @@ public final class DistributedRetraction implements AutoCloseable {
                 .thenCompose(id ->
                     callWorker(
                         nodeId,
-                        RetractionServer.SHARE_WORKER,
-                        new RetractionServer.Sharing(id, loadId, snapshot),
+                        ScanServer.SHARE_WORKER,
+                        new ScanServer.Sharing(id, loadId, snapshot),
                         WORK_TIMEOUT))
                 .thenApply(runSetId -> new RunSetAddress(nodeId, runSetId))));
+    // A concurrent close may have removed workers.
+    deadline.checkActive();
     return awaitUnlessLost(Futures.collect(addresses));
   }
 
@@ -220,8 +242,8 @@ public final class DistributedRetraction implements AutoCloseable {
             .thenCompose(id ->
                 callWorker(
                     nodeId,
-                    RetractionServer.POLL_WORKER,
-                    new RetractionServer.Poll(id, countRateSharers()),
+                    ScanServer.POLL_WORKER,
+                    new ScanServer.Poll(id, countRateSharers()),
                     CONTROL_TIMEOUT))
             .thenRun(() -> polledNodeIds.remove(nodeId));
       }
@@ -240,7 +262,7 @@ public final class DistributedRetraction implements AutoCloseable {
             loss.completeExceptionally(
                 new StoreException(
                     StoreException.Code.UNAVAILABLE,
-                    "node %d failed while it retracted statements: %s"
+                    "node %d failed while it read a graph: %s"
                         .formatted(nodeId, StoreException.from(failure).getMessage())));
           }
         });
@@ -262,7 +284,7 @@ public final class DistributedRetraction implements AutoCloseable {
       CompletableFuture<Long> workerId = workerIdsByNode.remove(nodeId);
       if (workerId != null) {
         workerId.thenCompose(
-            id -> callWorker(nodeId, RetractionServer.CLOSE_WORKER, id, CONTROL_TIMEOUT));
+            id -> callWorker(nodeId, ScanServer.CLOSE_WORKER, id, CONTROL_TIMEOUT));
       }
     }
   }
