@@ -102,6 +102,21 @@ final class RollingUpgradeTest {
   }
 
   @Test
+  void aDirectoryThatALaterReleaseHasOpenedNeedsItsOldestVersion() {
+    members.forEach(member -> member.getMachine().crash());
+    Member member = members.getLast();
+    member.getMachine().setProgram(new ProgramVersion("later", NEW_VERSION, NEW_VERSION + 1));
+    cluster.startMember(member);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    member.getMachine().crash();
+    member.getMachine().setProgram(OLD_PROGRAM);
+    cluster.startMember(member);
+
+    assertHalt("needs cluster version " + NEW_VERSION);
+  }
+
+  @Test
   void anOldNodeThatJoinsDuringTheFinalizationPreventsIt() {
     restartMembers(members, NEW_PROGRAM);
     CompletableFuture<Void> delay = new CompletableFuture<>();
