@@ -92,6 +92,7 @@ public final class Replica {
             storage::estimatePendingBytes,
             this::countDiskUsers);
     getStoreMaintenance().setDiskAccount(diskAccount);
+    getStoreMaintenance().setClusterVersion(transport.getClusterVersion()::getActiveVersion);
     storage.lexicon.setDiskAccount(diskAccount);
     filler = new GapFiller(context, CopyLimits.fromSettings(settings));
     repairer = new DamageRepairer(context, filler);

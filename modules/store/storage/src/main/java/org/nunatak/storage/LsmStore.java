@@ -534,6 +534,11 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
+  public void setClusterVersion(IntSupplier activeVersion) {
+    directory.setClusterVersion(activeVersion);
+  }
+
+  @Override
   public void setDiskAccount(DiskAccount account) {
     account.setCompactionBytes(compactor::getLargestPartitionBytes);
     directory.setDiskAccount(account);

@@ -32,6 +32,9 @@ public interface StoreMaintenance {
   /** Sets the account that the store shares with the other writers to its disk. */
   void setDiskAccount(DiskAccount account);
 
+  /** Supplies the active cluster version. Until this call, the store writes its oldest formats. */
+  void setClusterVersion(IntSupplier activeVersion);
+
   /** Postpones each compaction for whose input size, in bytes, {@code admission} is false. */
   void setCompactionAdmission(LongPredicate admission);
 }

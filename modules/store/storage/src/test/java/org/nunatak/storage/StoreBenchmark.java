@@ -32,6 +32,7 @@ import org.nunatak.storage.read.StatementCursor;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.storage.segment.SegmentFormat;
 
 /**
  * Measures the CPU time of loads, reads and commits on one store. Arguments: the triple count and
@@ -58,6 +59,7 @@ public final class StoreBenchmark {
 
   private StoreBenchmark(StatementStore store, SyntheticGraph graph) {
     this.store = store;
+    store.setClusterVersion(() -> SegmentFormat.COMPACT_CLUSTER_VERSION);
     this.graph = graph;
   }
 
@@ -145,7 +147,7 @@ public final class StoreBenchmark {
       long[][] keys = new long[3][];
       Arrays.setAll(keys, column -> triples[order.getQuadColumn(column)]);
       LongArrays.radixSort(keys);
-      SegmentEncoder encoder = new SegmentEncoder();
+      SegmentEncoder encoder = new SegmentEncoder(false, true);
       long byteCount = 0;
       long startNanos = THREADS.getCurrentThreadCpuTime();
       for (int row = 0; row < rowCount; row++) {

@@ -28,6 +28,7 @@ import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
+import org.nunatak.storage.segment.SegmentFormat;
 
 /**
  * Applies random operations and crashes to a simulated store, with a write-ahead log as its caller
@@ -116,6 +117,8 @@ final class StoreScenario {
     LsmStore opened =
         LsmStore.open(node.getEnvironment(), node.getDisk(), 1 << 16, segmentRowCount);
     assertThat(opened.findDamage().fileNames()).isEmpty();
+    // The store starts with plain segments, as before an upgrade is finalized.
+    opened.setClusterVersion(() -> timestamp < 20 ? 0 : SegmentFormat.COMPACT_CLUSTER_VERSION);
     opened.deleteUnusedFiles();
     opened.deleteUnusedLoadFiles();
     return opened;

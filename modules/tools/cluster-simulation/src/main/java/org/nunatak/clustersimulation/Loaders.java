@@ -153,7 +153,7 @@ final class Loaders {
 
   private CompletableFuture<BulkCommits.Receipt> stageSegment(
       Session session, long loadId, Span span, List<Row> rows, boolean usesRuns) {
-    SegmentEncoder encoder = new SegmentEncoder();
+    SegmentEncoder encoder = new SegmentEncoder(false, rows.size() % 2 == 0);
     for (Row row : rows) {
       Key key = row.key();
       encoder.add(key.first(), key.second(), key.third(), key.fourth(), row.isRetraction());

@@ -22,6 +22,7 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.SegmentReader;
+import org.nunatak.storage.segment.SegmentEncoder;
 import org.nunatak.storage.staging.StagedSegments;
 
 /** Merges the runs of one writer in parallel key slices and stages the result. */
@@ -92,6 +93,7 @@ final class RunMerger {
     List<RunFile.Extent> extents = new ArrayList<>();
     SegmentCutter cutter =
         new SegmentCutter(
+            new SegmentEncoder(),
             _ -> Key.MAX,
             (segment, rowCount, firstKey, lastKey) -> {
               awaitScheduler(rowCount);

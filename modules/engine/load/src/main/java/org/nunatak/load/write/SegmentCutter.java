@@ -15,7 +15,7 @@ final class SegmentCutter {
 
   private final UnaryOperator<Key> findBoundary;
   private final SegmentConsumer consumer;
-  private final SegmentEncoder encoder = new SegmentEncoder();
+  private final SegmentEncoder encoder;
   private Key firstKey = Key.MIN;
   private Key boundary = Key.MIN;
   private long lastFirst;
@@ -24,7 +24,8 @@ final class SegmentCutter {
   private long lastFourth;
 
   /** {@code findBoundary} returns the next boundary after a key. */
-  SegmentCutter(UnaryOperator<Key> findBoundary, SegmentConsumer consumer) {
+  SegmentCutter(SegmentEncoder encoder, UnaryOperator<Key> findBoundary, SegmentConsumer consumer) {
+    this.encoder = encoder;
     this.findBoundary = findBoundary;
     this.consumer = consumer;
   }

@@ -15,6 +15,8 @@ import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.SegmentReader;
+import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.storage.segment.SegmentFormat;
 
 /** Encodes the ascending rows of one index order, and stages them in a load. Not thread-safe. */
 public final class SegmentStager {
@@ -27,7 +29,7 @@ public final class SegmentStager {
   private final Keyspace keyspace;
   private final Deadline deadline;
   private final IntConsumer segmentListener;
-  private final SegmentCutter cutter = new SegmentCutter(this::findRangeEnd, this::stageSegment);
+  private final SegmentCutter cutter;
   private final List<Receipt> receipts = new ArrayList<>();
   private final Deque<CompletableFuture<Receipt>> pendingReceipts = new ArrayDeque<>();
   private long nextSegmentId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE / 2);
@@ -49,6 +51,12 @@ public final class SegmentStager {
     this.keyspace = keyspace;
     this.deadline = deadline;
     this.segmentListener = segmentListener;
+    boolean isCompact =
+        gateway.getTransport().getClusterVersion().getActiveVersion()
+            >= SegmentFormat.COMPACT_CLUSTER_VERSION;
+    cutter =
+        new SegmentCutter(
+            new SegmentEncoder(false, isCompact), this::findRangeEnd, this::stageSegment);
   }
 
   /** See {@link SegmentCutter#addRows}. */

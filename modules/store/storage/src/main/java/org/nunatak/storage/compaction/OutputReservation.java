@@ -59,6 +59,11 @@ final class OutputReservation implements SegmentWriter, AutoCloseable {
   }
 
   @Override
+  public boolean isCompact() {
+    return directory.isCompact();
+  }
+
+  @Override
   public void close() {
     account.releaseBytes(reservedBytes);
   }

@@ -19,7 +19,7 @@ public final class RunWriter {
     this.output = output;
     this.label = label;
     this.segmentRowCount = segmentRowCount;
-    encoder = new SegmentEncoder(hasFilter);
+    encoder = new SegmentEncoder(hasFilter, output.isCompact());
   }
 
   public void addVersion(long[] key, long version) {

@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.DeletedFiles;
 import org.nunatak.runtime.Disk;
@@ -16,6 +17,7 @@ import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.MappedFile;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.segment.Segment;
+import org.nunatak.storage.segment.SegmentFormat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,7 @@ public final class SegmentDirectory implements SegmentWriter {
   private final SegmentVerifier verifier;
   private final AtomicLong lastFileNumber = new AtomicLong();
   private volatile DiskAccount diskAccount;
+  private volatile IntSupplier clusterVersion = () -> 0;
   private volatile boolean isClosed;
 
   public SegmentDirectory(Environment environment, Disk disk) {
@@ -69,6 +72,15 @@ public final class SegmentDirectory implements SegmentWriter {
 
   public void setDiskAccount(DiskAccount account) {
     diskAccount = account;
+  }
+
+  public void setClusterVersion(IntSupplier activeVersion) {
+    clusterVersion = activeVersion;
+  }
+
+  @Override
+  public boolean isCompact() {
+    return clusterVersion.getAsInt() >= SegmentFormat.COMPACT_CLUSTER_VERSION;
   }
 
   public SegmentVerifier getVerifier() {

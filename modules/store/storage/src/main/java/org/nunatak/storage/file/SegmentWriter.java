@@ -7,4 +7,7 @@ public interface SegmentWriter {
    * The caller owns one reference.
    */
   SegmentFile writeSegment(String label, byte[] data);
+
+  /** Returns whether the cluster version permits compact segments. */
+  boolean isCompact();
 }

@@ -37,7 +37,10 @@ public record ChunkExporter(
         new SourceSelector(index.replaceSlices(copiedSlices, List.of()), memtables, filter)
             .openVersionCursor(prefix)
             .encodeChunk(
-                new SegmentEncoder(!copiedSlices.isEmpty()), end, byteLimit, retention.watermark());
+                new SegmentEncoder(!copiedSlices.isEmpty(), isCompact(prefix)),
+                end,
+                byteLimit,
+                retention.watermark());
 
     List<TransferChunk.Part> parts = new ArrayList<>();
     KeyRange covered = KeyRange.of(new KeyInterval(interval.start(), remainder.end()));
@@ -53,6 +56,12 @@ public record ChunkExporter(
       parts.add(new TransferChunk.Part(remainder.data(), 0, rowCount, 0));
     }
     return new TransferChunk(parts, remainder.end(), retention);
+  }
+
+  /** A compact segment shows that the cluster version permits them. */
+  private boolean isCompact(KeyInterval interval) {
+    return Stream.of(index.getSlices(index.findPartition(interval.start().toArray())))
+        .anyMatch(slice -> slice.getSegment().isCompact());
   }
 
   /** Returns the key at which the slices to copy reach {@code byteLimit}. */
@@ -100,12 +109,11 @@ public record ChunkExporter(
     int firstBlock = slice.firstRow() >>> SegmentFormat.BLOCK_SHIFT;
     int skippedRowCount = firstBlock << SegmentFormat.BLOCK_SHIFT;
     return new TransferChunk.Part(
-        new SegmentEncoder()
-            .copyBlocks(
-                slice.getSegment(),
-                firstBlock,
-                SegmentFormat.getBlockCount(slice.rowLimit()),
-                retention.watermark()),
+        SegmentEncoder.copyBlocks(
+            slice.getSegment(),
+            firstBlock,
+            SegmentFormat.getBlockCount(slice.rowLimit()),
+            retention.watermark()),
         slice.firstRow() - skippedRowCount,
         slice.rowLimit() - skippedRowCount,
         slice.loadTimestamp());

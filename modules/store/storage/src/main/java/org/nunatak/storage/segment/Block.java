@@ -119,7 +119,7 @@ public final class Block {
         data, readDescriptor(column), readDescriptor(column + 1), majorValue, minorValue, from, to);
   }
 
-  private int readDescriptor(int column) {
+  int readDescriptor(int column) {
     return (int)
         PackedColumn.readLong(data, SegmentFormat.BLOCK_DESCRIPTORS + column * Integer.BYTES);
   }

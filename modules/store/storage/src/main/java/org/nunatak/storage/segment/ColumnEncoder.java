@@ -12,6 +12,12 @@ import java.util.Arrays;
  * it is reused for the following blocks until it is old or compresses worse.
  */
 final class ColumnEncoder {
+  /** An encoding that is slower to read than a plain one must save a bit per row. */
+  static final int MIN_SAVED_BYTES = BLOCK_ROW_COUNT / Byte.SIZE;
+
+  /** A group with a wider range mixes IDs of several kinds, and so gains from several bases. */
+  private static final int MAX_SINGLE_BASE_GROUP_WIDTH = 36;
+
   private static final int ANALYSIS_INTERVAL_BLOCKS = 16;
   private static final int TABLE_BITS = SegmentFormat.BLOCK_SHIFT + 2;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
@@ -19,8 +25,10 @@ final class ColumnEncoder {
   /** The values of the current block. */
   final long[] values = new long[BLOCK_ROW_COUNT];
 
+  /** The codes of the last block, if it is plain and not constant. */
+  final long[] codes = new long[BLOCK_ROW_COUNT];
+
   private final long[] bases = new long[BLOCK_ROW_COUNT];
-  private final long[] codes = new long[BLOCK_ROW_COUNT];
   private final short[] selectorTable = new short[1 << TABLE_BITS];
   private int baseCount;
   private int deltaWidth;
@@ -28,30 +36,70 @@ final class ColumnEncoder {
   private int blocksUntilAnalysis;
 
   /** Appends the first {@code count} values to {@code output} and returns their descriptor. */
-  int encodeBlock(int count, ByteBuffer output, int blockOffset) {
+  int encodeBlock(int count, ByteBuffer output, int blockOffset, boolean allowsEliasFano) {
+    int rangeWidth = assignSingleBase(count);
+    long lastElement = allowsEliasFano ? planEliasFano(count, rangeWidth) : -1;
+    int singleBaseBitCount = getStoredBitCount(count, rangeWidth, lastElement);
+    boolean triesBases = rangeWidth > 2 && singleBaseBitCount > 3 * count;
+    if (triesBases && tryMultipleBases(count, count * rangeWidth + Long.SIZE)) {
+      int codeWidth = getBitLength(baseCount - 1) + deltaWidth;
+      long lastBasedElement = allowsEliasFano ? planEliasFano(count, codeWidth) : -1;
+      if (getStoredBitCount(count, codeWidth, lastBasedElement) < singleBaseBitCount) {
+        return writeColumn(count, codeWidth, deltaWidth, lastBasedElement, output, blockOffset);
+      }
+    }
+    if (triesBases) {
+      assignSingleBase(count);
+    }
+    return writeColumn(
+        count, rangeWidth, Math.min(rangeWidth, 63), lastElement, output, blockOffset);
+  }
+
+  /** Like {@link #encodeBlock}, for values that are unrelated to those of the previous call. */
+  int encodeGroup(int count, ByteBuffer output, int blockOffset) {
+    int rangeWidth = assignSingleBase(count);
+    if (rangeWidth > MAX_SINGLE_BASE_GROUP_WIDTH) {
+      blocksUntilAnalysis = 0;
+      return encodeBlock(count, output, blockOffset, false);
+    }
+    return writeColumn(count, rangeWidth, rangeWidth, -1, output, blockOffset);
+  }
+
+  /** Assigns the minimum as the only base, and the codes. Returns their width. */
+  private int assignSingleBase(int count) {
     long minimum = values[0];
     long maximum = values[0];
     // A vectorized comparison with the next row finds a constant column, as two of five usually
     // are.
-    boolean isConstant = Arrays.equals(values, 0, count - 1, values, 1, count);
-    for (int i = 1; i < count && !isConstant; i++) {
-      minimum = Math.min(minimum, values[i]);
-      maximum = Math.max(maximum, values[i]);
-    }
-    int rangeWidth = getBitLength(maximum - minimum);
-    if (rangeWidth > PackedColumn.MAX_UNALIGNED_WIDTH) {
-      rangeWidth = Long.SIZE;
-    }
-    if (rangeWidth > 2 && tryMultipleBases(count, count * rangeWidth + Long.SIZE)) {
-      int codeWidth = getBitLength(baseCount - 1) + deltaWidth;
-      return writeColumn(count, codeWidth, deltaWidth, output, blockOffset);
+    if (!Arrays.equals(values, 0, count - 1, values, 1, count)) {
+      for (int i = 1; i < count; i++) {
+        minimum = Math.min(minimum, values[i]);
+        maximum = Math.max(maximum, values[i]);
+      }
+      for (int i = 0; i < count; i++) {
+        codes[i] = values[i] - minimum;
+      }
     }
     baseCount = 1;
     bases[0] = minimum;
-    for (int i = 0; i < count && !isConstant; i++) {
-      codes[i] = values[i] - minimum;
-    }
-    return writeColumn(count, rangeWidth, Math.min(rangeWidth, 63), output, blockOffset);
+    int rangeWidth = getBitLength(maximum - minimum);
+    return rangeWidth > PackedColumn.MAX_UNALIGNED_WIDTH ? Long.SIZE : rangeWidth;
+  }
+
+  /** Returns the last element of the codes as {@link EliasFanoCodes}, or -1 to store them plain. */
+  private long planEliasFano(int count, int codeWidth) {
+    long lastElement =
+        codeWidth <= 2 ? -1 : EliasFanoCodes.computeLastElement(codes, count, codeWidth);
+    return lastElement >= 0
+            && EliasFanoCodes.getBitCount(count, lastElement) + Byte.SIZE * MIN_SAVED_BYTES
+                <= count * codeWidth
+        ? lastElement
+        : -1;
+  }
+
+  private int getStoredBitCount(int count, int codeWidth, long lastElement) {
+    return baseCount * Long.SIZE
+        + (lastElement < 0 ? count * codeWidth : EliasFanoCodes.getBitCount(count, lastElement));
   }
 
   /** Assigns bases and codes, and returns whether they are smaller than with a single base. */
@@ -112,28 +160,23 @@ final class ColumnEncoder {
   }
 
   private int writeColumn(
-      int count, int codeWidth, int codeDeltaWidth, ByteBuffer output, int blockOffset) {
+      int count,
+      int codeWidth,
+      int codeDeltaWidth,
+      long lastElement,
+      ByteBuffer output,
+      int blockOffset) {
     for (int selector = baseCount - 1; selector >= 0; selector--) {
       output.putLong(bases[selector]);
     }
-    int codesOffset = output.position();
-    if (codeWidth > 0) {
-      long pendingBits = 0;
-      int pendingBitCount = 0;
-      for (int i = 0; i < count; i++) {
-        pendingBits |= codes[i] << pendingBitCount;
-        pendingBitCount += codeWidth;
-        if (pendingBitCount >= Long.SIZE) {
-          output.putLong(pendingBits);
-          pendingBitCount -= Long.SIZE;
-          pendingBits = pendingBitCount == 0 ? 0 : codes[i] >>> (codeWidth - pendingBitCount);
-        }
-      }
-      if (pendingBitCount > 0) {
-        output.putLong(pendingBits);
-      }
+    int descriptor =
+        PackedColumn.createDescriptor(output.position() - blockOffset, codeWidth, codeDeltaWidth);
+    if (lastElement < 0) {
+      PackedColumn.writeCodes(codes, count, codeWidth, output);
+      return descriptor;
     }
-    return PackedColumn.createDescriptor(codesOffset - blockOffset, codeWidth, codeDeltaWidth);
+    EliasFanoCodes.writeCodes(codes, count, codeWidth, lastElement, output);
+    return descriptor | PackedColumn.ELIAS_FANO;
   }
 
   private static int getEncodedBitCount(int count, int baseCount, int deltaWidth) {

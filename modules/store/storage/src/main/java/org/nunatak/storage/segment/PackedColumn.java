@@ -2,6 +2,7 @@ package org.nunatak.storage.segment;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -13,12 +14,19 @@ import java.util.stream.IntStream;
  * value is {@code bases[selector] + delta}. One base gives frame-of-reference coding, no delta bits
  * give a dictionary, and a width of 0 gives a constant.
  *
- * <p>A descriptor holds the offset of the codes within the block (16 bits), the code width (8 bits)
- * and the delta width (8 bits). The bases precede the codes.
+ * <p>A descriptor holds the offset of the codes within the block (16 bits), the code width (8
+ * bits), the flags {@link #GROUPED} and {@link #ELIAS_FANO}, and the delta width (6 bits). The
+ * bases precede the codes.
  */
 final class PackedColumn {
   /** The widest code that one unaligned 8-byte read always contains, apart from 64 bits. */
   static final int MAX_UNALIGNED_WIDTH = 57;
+
+  /** The descriptor is that of a {@link GroupedColumn}. */
+  static final int GROUPED = 1 << 7;
+
+  /** The codes are stored as {@link EliasFanoCodes}. */
+  static final int ELIAS_FANO = 1 << 6;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -41,10 +49,73 @@ final class PackedColumn {
   }
 
   static long readValue(byte[] data, int descriptor, int row) {
+    if ((descriptor & GROUPED) != 0) {
+      return GroupedColumn.readValue(data, descriptor, row);
+    }
+    if ((descriptor & ELIAS_FANO) == 0) {
+      return readPlainValue(data, descriptor, row);
+    }
     int codesOffset = descriptor >>> 16;
+    long code =
+        EliasFanoCodes.readElement(data, codesOffset, row) & getMask(getCodeWidth(descriptor));
+    return decodeCode(data, codesOffset, code, getDeltaWidth(descriptor));
+  }
+
+  static boolean isPlain(int descriptor) {
+    return (descriptor & (GROUPED | ELIAS_FANO)) == 0;
+  }
+
+  static long readPlainValue(byte[] data, int descriptor, int row) {
+    return decodeCode(
+        data, descriptor >>> 16, readCode(data, descriptor, row), getDeltaWidth(descriptor));
+  }
+
+  /** Returns the code of a row in a plain column. */
+  static long readCode(byte[] data, int descriptor, int row) {
     int codeWidth = getCodeWidth(descriptor);
-    long code = readBits(data, codesOffset, row * codeWidth) & getMask(codeWidth);
-    return decodeCode(data, codesOffset, code, descriptor & 0xff);
+    return readBits(data, descriptor >>> 16, row * codeWidth) & getMask(codeWidth);
+  }
+
+  /** Counts the rows in [from, to) that have {@code code}, in a plain column of narrow codes. */
+  static int countCodes(byte[] data, int descriptor, long code, int from, int to) {
+    int width = getCodeWidth(descriptor);
+    long lowBits = LOW_BITS_BY_WIDTH[width];
+    long highBits = lowBits << (width - 1);
+    int bitsPerRead = Long.SIZE - Long.numberOfLeadingZeros(highBits);
+    int matchCount = 0;
+    for (int bit = from * width, endBit = to * width; bit < endBit; bit += bitsPerRead) {
+      long matches = compareCodes(readBits(data, descriptor >>> 16, bit), code, lowBits, highBits);
+      matchCount += Long.bitCount(matches & highBits & ((1L << Math.min(endBit - bit, 63)) - 1));
+    }
+    return matchCount;
+  }
+
+  /** Sets the high bit of each code in {@code bits} that equals {@code code}. */
+  private static long compareCodes(long bits, long code, long lowBits, long highBits) {
+    long differences = bits ^ (code * lowBits);
+    long otherBits = highBits - lowBits;
+    // The sum carries into the high bit of each code that differs in another bit.
+    return ~(((differences & otherBits) + otherBits) | differences);
+  }
+
+  /** Appends {@code count} codes, padded to a whole byte. */
+  static void writeCodes(long[] codes, int count, int width, ByteBuffer output) {
+    if (width == 0) {
+      return;
+    }
+    int end = output.position() + Math.ceilDiv(count * width, Byte.SIZE);
+    long pendingBits = 0;
+    int pendingBitCount = 0;
+    for (int i = 0; i < count; i++) {
+      pendingBits |= codes[i] << pendingBitCount;
+      pendingBitCount += width;
+      if (pendingBitCount >= Long.SIZE) {
+        output.putLong(pendingBits);
+        pendingBitCount -= Long.SIZE;
+        pendingBits = pendingBitCount == 0 ? 0 : codes[i] >>> (width - pendingBitCount);
+      }
+    }
+    output.putLong(pendingBits).position(end);
   }
 
   /** Decodes {@code count} rows to {@code target[offset...]}. */
@@ -53,15 +124,23 @@ final class PackedColumn {
 
     int codesOffset = descriptor >>> 16;
     int codeWidth = getCodeWidth(descriptor);
-    int deltaWidth = descriptor & 0xff;
+    int deltaWidth = getDeltaWidth(descriptor);
+    if ((descriptor & GROUPED) != 0) {
+      GroupedColumn.decodeValues(data, descriptor, firstRow, count, target, offset);
+      return;
+    }
+    int end = offset + count;
+    boolean hasOneBase = codeWidth == deltaWidth || codeWidth == Long.SIZE;
+    long base = hasOneBase ? readBase(data, codesOffset, 0) : 0;
     if (codeWidth == 0) {
-      Arrays.fill(target, offset, offset + count, readBase(data, codesOffset, 0));
-    } else if (codeWidth == deltaWidth || codeWidth == Long.SIZE) {
-      long base = readBase(data, codesOffset, 0);
-      unpackCodes(data, codesOffset, codeWidth, firstRow, base, target, offset, offset + count);
+      Arrays.fill(target, offset, end, base);
+    } else if ((descriptor & ELIAS_FANO) == 0) {
+      unpackCodes(data, codesOffset, codeWidth, firstRow, base, target, offset, end);
     } else {
-      unpackCodes(data, codesOffset, codeWidth, firstRow, 0, target, offset, offset + count);
-      for (int i = offset; i < offset + count; i++) {
+      EliasFanoCodes.unpackCodes(data, codesOffset, codeWidth, firstRow, base, target, offset, end);
+    }
+    if (!hasOneBase) {
+      for (int i = offset; i < end; i++) {
         target[i] = decodeCode(data, codesOffset, target[i], deltaWidth);
       }
     }
@@ -72,6 +151,40 @@ final class PackedColumn {
    * {@code to}. The rows must be sorted by those columns.
    */
   static int findPair(
+      byte[] data,
+      int majorDescriptor,
+      int minorDescriptor,
+      long majorValue,
+      long minorValue,
+      int from,
+      int to) {
+    int codeWidth = getCodeWidth(majorDescriptor);
+    boolean isSearchable =
+        codeWidth == 0
+            || ((majorDescriptor & ELIAS_FANO) != 0 && codeWidth == getDeltaWidth(majorDescriptor));
+    if (!isSearchable) {
+      return bisectRows(data, majorDescriptor, minorDescriptor, majorValue, minorValue, from, to);
+    }
+    int codesOffset = majorDescriptor >>> 16;
+    long code = majorValue - readBase(data, codesOffset, 0);
+    if (code >>> codeWidth != 0) {
+      return code < 0 ? from : to;
+    }
+    int start =
+        codeWidth == 0
+            ? from
+            : EliasFanoCodes.findCode(data, codesOffset, codeWidth, code, from, to);
+    if (minorValue == 0) {
+      return start;
+    }
+    int end =
+        codeWidth == 0
+            ? to
+            : EliasFanoCodes.findCode(data, codesOffset, codeWidth, code + 1, from, to);
+    return findPair(data, minorDescriptor, 0, minorValue, 0, start, end);
+  }
+
+  private static int bisectRows(
       byte[] data,
       int majorDescriptor,
       int minorDescriptor,
@@ -102,8 +215,8 @@ final class PackedColumn {
       byte[] data, int descriptor, long value, int firstRow, int count, long[] rows) {
     int codesOffset = descriptor >>> 16;
     int codeWidth = getCodeWidth(descriptor);
-    int deltaWidth = descriptor & 0xff;
-    if (codeWidth > 0 && codeWidth <= MAX_UNALIGNED_WIDTH) {
+    int deltaWidth = getDeltaWidth(descriptor);
+    if (isPlain(descriptor) && codeWidth > 0 && codeWidth <= MAX_UNALIGNED_WIDTH) {
       long code = findCode(data, codesOffset, codeWidth, deltaWidth, value);
       return code < 0 ? 0 : selectCodes(data, codesOffset, codeWidth, code, firstRow, count, rows);
     }
@@ -141,7 +254,6 @@ final class PackedColumn {
       byte[] data, int codesOffset, int width, long code, int firstRow, int count, long[] rows) {
     long lowBits = LOW_BITS_BY_WIDTH[width];
     long highBits = lowBits << (width - 1);
-    long otherBits = highBits - lowBits;
     int codesPerRead = Long.bitCount(lowBits);
     int endRow = firstRow + count;
     int matchCount = 0;
@@ -149,9 +261,8 @@ final class PackedColumn {
       int startRow = row;
       long matches = 0;
       for (; row < endRow && row - startRow + codesPerRead <= Long.SIZE; row += codesPerRead) {
-        long differences = readBits(data, codesOffset, row * width) ^ (code * lowBits);
-        // The sum carries into the high bit of each code that differs in another bit.
-        long equalBits = ~(((differences & otherBits) + otherBits) | differences);
+        long equalBits =
+            compareCodes(readBits(data, codesOffset, row * width), code, lowBits, highBits);
         matches |= Long.compress(equalBits, highBits) << (row - startRow);
       }
       for (matches &= getMask(Math.min(row, endRow) - startRow);
@@ -168,12 +279,19 @@ final class PackedColumn {
       byte[] data, int descriptor, long[] rows, int count, long[] target, int offset) {
     int codesOffset = descriptor >>> 16;
     int codeWidth = getCodeWidth(descriptor);
-    int deltaWidth = descriptor & 0xff;
-    long base = readBase(data, codesOffset, 0);
+    int deltaWidth = getDeltaWidth(descriptor);
     long mask = getMask(codeWidth);
-    if (codeWidth == 0) {
-      Arrays.fill(target, offset, offset + count, base);
+    if ((descriptor & GROUPED) != 0) {
+      GroupedColumn.gatherValues(data, descriptor, rows, count, target, offset);
+    } else if ((descriptor & ELIAS_FANO) != 0) {
+      for (int i = 0; i < count; i++) {
+        long code = EliasFanoCodes.readElement(data, codesOffset, (int) rows[i]) & mask;
+        target[offset + i] = decodeCode(data, codesOffset, code, deltaWidth);
+      }
+    } else if (codeWidth == 0) {
+      Arrays.fill(target, offset, offset + count, readBase(data, codesOffset, 0));
     } else if (codeWidth == deltaWidth) {
+      long base = readBase(data, codesOffset, 0);
       for (int i = 0; i < count; i++) {
         target[offset + i] = base + (readBits(data, codesOffset, (int) rows[i] * codeWidth) & mask);
       }
@@ -186,7 +304,7 @@ final class PackedColumn {
   }
 
   /** Writes {@code base} plus each code, taking as many codes from one read as it contains. */
-  private static void unpackCodes(
+  static void unpackCodes(
       byte[] data,
       int codesOffset,
       int width,
@@ -227,7 +345,11 @@ final class PackedColumn {
     return (descriptor >>> 8) & 0xff;
   }
 
-  private static long readBits(byte[] data, int codesOffset, int bit) {
+  private static int getDeltaWidth(int descriptor) {
+    return descriptor & (ELIAS_FANO - 1);
+  }
+
+  static long readBits(byte[] data, int codesOffset, int bit) {
     return readLong(data, codesOffset + (bit >>> 3)) >>> (bit & 7);
   }
 
@@ -235,7 +357,7 @@ final class PackedColumn {
     return readLong(data, codesOffset - Long.BYTES - selector * Long.BYTES);
   }
 
-  private static long getMask(int width) {
+  static long getMask(int width) {
     return ((1L << width) - 1) | -(width >>> 6);
   }
 }

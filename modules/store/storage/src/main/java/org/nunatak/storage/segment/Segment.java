@@ -40,6 +40,7 @@ public final class Segment {
   private final MappedFile file;
   private final ByteBuffer data;
   private final @Nullable BloomFilter filter;
+  private final boolean isCompact;
   private final int rowCount;
   private final int retractionCount;
   private final int shadowedRowCount;
@@ -68,7 +69,9 @@ public final class Segment {
     if (footerOffset < FileFormat.HEADER_BYTES) {
       throw new CorruptDataException("%s has only %d bytes".formatted(name, data.limit()));
     }
-    SegmentFormat.FORMAT.checkHeader(copyBytes(0, FileFormat.HEADER_BYTES), name);
+    isCompact =
+        SegmentFormat.FORMAT.checkHeader(copyBytes(0, FileFormat.HEADER_BYTES), name)
+            > SegmentFormat.PLAIN_FORMAT.version();
     ByteBuffer footer = copyVerifiedBytes(footerOffset, data.limit());
     Arrays.setAll(firstKey, _ -> footer.getLong());
     Arrays.setAll(lastKey, _ -> footer.getLong());
@@ -119,6 +122,11 @@ public final class Segment {
 
   public ZoneMap getZoneMap() {
     return zoneMap.get();
+  }
+
+  /** Returns whether the blocks may use the encodings of version 3. */
+  public boolean isCompact() {
+    return isCompact;
   }
 
   public int getRowCount() {

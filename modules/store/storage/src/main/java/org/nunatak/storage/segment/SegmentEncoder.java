@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.BloomFilter;
 import org.nunatak.runtime.CheckedLines;
 import org.nunatak.runtime.Checksums;
+import org.nunatak.runtime.FileFormat;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.row.PrefixFilter;
 import org.nunatak.storage.row.Rows;
@@ -20,6 +21,12 @@ import org.nunatak.storage.row.Rows;
 public final class SegmentEncoder {
   /** The row count at which a segment should be cut. */
   public static final int TARGET_ROW_COUNT = 1 << 19;
+
+  /** The column that may be grouped by the preceding one: the objects of SPO. */
+  private static final int GROUPED_COLUMN = 2;
+
+  /** Null if the segments are plain. */
+  private final @Nullable GroupedColumnEncoder groupedEncoder;
 
   private final ColumnEncoder[] columns = new ColumnEncoder[Rows.WIDTH];
   private final long[] firstValues;
@@ -46,12 +53,14 @@ public final class SegmentEncoder {
   private long minTimestamp;
   private long maxTimestamp;
 
-  /** Creates an encoder for the segments of a load. */
+  /** Creates an encoder of plain segments without a filter, for messages and temporary files. */
   public SegmentEncoder() {
-    this(false);
+    this(false, false);
   }
 
-  public SegmentEncoder(boolean hasFilter) {
+  /** Creates an encoder; {@code isCompact} needs {@link SegmentFormat#COMPACT_CLUSTER_VERSION}. */
+  public SegmentEncoder(boolean hasFilter, boolean isCompact) {
+    groupedEncoder = isCompact ? new GroupedColumnEncoder() : null;
     Arrays.setAll(columns, column -> new ColumnEncoder());
     firstValues = columns[0].values;
     secondValues = columns[1].values;
@@ -117,9 +126,15 @@ public final class SegmentEncoder {
 
   /**
    * Returns a segment of the blocks [firstBlock, blockLimit) of {@code source}, which has one add
-   * per key. The encoder must be empty.
+   * per key.
    */
-  public byte[] copyBlocks(
+  public static byte[] copyBlocks(
+      Segment source, int firstBlock, int blockLimit, long collectedTimestamp) {
+    return new SegmentEncoder(false, source.isCompact())
+        .finishCopy(source, firstBlock, blockLimit, collectedTimestamp);
+  }
+
+  private byte[] finishCopy(
       Segment source, int firstBlock, int blockLimit, long collectedTimestamp) {
     source.prefetchBlocks(firstBlock, blockLimit);
     byte[] buffer = {};
@@ -217,10 +232,14 @@ public final class SegmentEncoder {
     int blockOffset = output.position();
     output.putLong(Rows.getTimestamp(maxVersion) << 1 | (addCount < count ? 1 : 0));
     output.position(blockOffset + SegmentFormat.BLOCK_HEADER_BYTES);
-    for (int column = 0; column < Rows.WIDTH; column++) {
+    for (int column = 0, descriptor = 0; column < Rows.WIDTH; column++) {
+      descriptor =
+          groupedEncoder != null && column == GROUPED_COLUMN
+              ? groupedEncoder.encodeBlock(
+                  columns[column], columns[column - 1], descriptor, count, output, blockOffset)
+              : columns[column].encodeBlock(count, output, blockOffset, groupedEncoder != null);
       output.putInt(
-          blockOffset + SegmentFormat.BLOCK_DESCRIPTORS + column * Integer.BYTES,
-          columns[column].encodeBlock(count, output, blockOffset));
+          blockOffset + SegmentFormat.BLOCK_DESCRIPTORS + column * Integer.BYTES, descriptor);
     }
     if (rowCount <= BLOCK_ROW_COUNT) {
       Arrays.setAll(firstKey, column -> columns[column].values[0]);
@@ -262,7 +281,8 @@ public final class SegmentEncoder {
   }
 
   private void resetState() {
-    output.clear().put(SegmentFormat.FORMAT.createHeader());
+    FileFormat format = groupedEncoder == null ? SegmentFormat.PLAIN_FORMAT : SegmentFormat.FORMAT;
+    output.clear().put(format.createHeader());
     prefixes.clear();
     locations.clear();
     Arrays.fill(firstKey, -1);

@@ -10,7 +10,7 @@ import org.nunatak.storage.row.Rows;
  * <pre>
  * segment  = header, block*, index, filter line*, footer
  * block    = (maximum timestamp &lt;&lt; 1 | has retraction):8, descriptor:4 * 5, column * 5
- * column   = base:8 * n (last base first), packed codes; see {@link PackedColumn}
+ * column   = base:8 * n (last base first), packed codes; see {@link PackedColumn} and {@link GroupedColumn}
  * index    = prefix*, location*, final location, entry*, final entry, padding, checksum:4
  * prefix   = columns 0 and 1 of a block's first key:16
  * location = the start of a block:4, its checksum xor its number:4
@@ -25,7 +25,13 @@ import org.nunatak.storage.row.Rows;
  * CRC-32C.
  */
 public final class SegmentFormat {
-  static final FileFormat FORMAT = new FileFormat("statement-segment", 2);
+  static final FileFormat FORMAT = new FileFormat("statement-segment", 3, 2);
+
+  /** The version whose columns are all plain. It is faster to encode, so messages use it too. */
+  static final FileFormat PLAIN_FORMAT = new FileFormat(FORMAT.name(), 2);
+
+  /** The first cluster version that may store {@link #FORMAT}. */
+  public static final int COMPACT_CLUSTER_VERSION = 6;
 
   public static final int BLOCK_SHIFT = 8;
   public static final int BLOCK_ROW_COUNT = 1 << BLOCK_SHIFT;

@@ -30,7 +30,7 @@ class PackedColumnTest {
       ColumnEncoder encoder = new ColumnEncoder();
       System.arraycopy(values, 0, encoder.values, 0, ROW_COUNT);
       ByteBuffer data = ByteBuffer.allocate(8192).order(ByteOrder.LITTLE_ENDIAN);
-      int descriptor = encoder.encodeBlock(ROW_COUNT, data, 0);
+      int descriptor = encoder.encodeBlock(ROW_COUNT, data, 0, false);
       long value = pool[random.nextInt(pool.length)] + random.nextInt(4) / 3;
       int firstRow = random.nextInt(ROW_COUNT);
       int endRow = random.nextInt(firstRow, ROW_COUNT + 1);

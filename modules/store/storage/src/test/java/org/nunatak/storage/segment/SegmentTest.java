@@ -84,7 +84,7 @@ class SegmentTest {
   void damageAfterOpeningNeverChangesAResult() {
     List<Key> keys =
         LongStream.range(0, 1500).mapToObj(i -> new Key(i / 400, 2, 2 * i, 0)).toList();
-    SegmentEncoder encoder = new SegmentEncoder(true);
+    SegmentEncoder encoder = new SegmentEncoder(true, true);
     keys.forEach(key -> encoder.addVersion(key.toArray(), 3));
     byte[] original = encoder.finish();
     byte[] data = original.clone();
@@ -140,7 +140,7 @@ class SegmentTest {
   }
 
   private static byte[] encodeKeys(List<Key> keys) {
-    SegmentEncoder encoder = new SegmentEncoder();
+    SegmentEncoder encoder = new SegmentEncoder(false, keys.size() % 4 != 0);
     keys.forEach(key -> encoder.add(key.first(), key.second(), key.third(), key.fourth(), false));
     return encoder.finish();
   }
