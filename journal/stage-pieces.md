@@ -29,6 +29,9 @@ A node has two tasks, and gets the next piece when one ends. A piece has one out
 Pieces also bound memory: a stage gets as many as its divided hash tables need, up to 64 per node. That mattered more than the balance, because building a table in spill files takes about 1,000 ns per row instead of 32.
 The planner had charged a factor of 8 for that. It now charges 30, adds up the whole tables of a stage, and sizes exchanged tables exactly.
 
+The partitions of an exchange are fixed before its size is known. If those of a hash exchange prove too large for the heap, up to 16 pieces each pull a whole partition and keep a share of its keys.
+That multiplies the traffic only when needed, whereas more partitions from the start would make all blocks smaller. Its gain was calculated, not measured.
+
 The coordinator samples the objects of large patterns, and routes by the key whose most frequent value is rarest. A grouping no longer relies on a partitioning by a key with a frequent value.
 `NodeWeights`, the weighted buckets and the fixed nodes of slices are deleted. So a node no longer scans the same part of its read copy in each run; the effect on the page cache was not measured.
 
@@ -58,7 +61,7 @@ That is still 8 to 10 times their CPU time divided by the cores, and **the busie
 ## Failures and wrong guesses
 
 - **One `large-star` of that day took 29 s.** Nine nodes each wrote 3 GB of spill files. Each task derived its own steps if another fragment had displaced the cached one, and so built the broadcast table again. That is the likely cause; the stage is now derived once per node.
-- **Reading a star's predicates in one pass** would gain little: storage was 8% of the samples of all shapes, and 12% in `large-star`. The pairs of its merge joins had about as many, so those got a path for distinct keys. Its gain was not measured alone.
+- **Reading a star's predicates in one pass** would gain little: storage had 11% of the query threads' samples over all shapes, and 24% in `large-star`, of which one pass would save about half. The pairs of its merge joins had 20%, so those got a path for distinct keys. Its gain was not measured alone.
 - A planted acceptance of the second result of a piece failed 14 simulation tests and all of `AdaptiveStagesTest`. Forced stages repeat every piece in a third of the cases, so the differential tests race tasks too.
 - Negative times in analyzed plans came from deferred work: a step subtracted the time of its successors without having counted the task in which they ran.
 
@@ -70,7 +73,7 @@ That is still 8 to 10 times their CPU time divided by the cores, and **the busie
    The burst of an exchange was cut from 16 to 3 MB by calculation only.
 3. **Overlapping stages.** A piece of a splittable stage could start once some senders have ended. That suits lookups, string filters and broadcast joins. A divided table would be built once per wave unless its node kept it, and a grouping needs all rows.
    The pieces of a stage would no longer be fixed at its start, which the recomputation of lost rows assumes. It gains where consecutive stages have different holders.
-4. **A partition whose tables were underestimated still spills.** It could be partitioned again within its task.
+4. **An underestimated table still spills** in a stage that also scans. Its scans could be cut further, with a key share by interval.
 5. **Filters from build sides**, as a broadcast of only the keys. They would gain for tables of 5 to 20 million rows that match few rows of an exchanged scan, which none of the eight shapes has.
 6. **Large results** already have their terms decoded on the lexicon's replicas. 512 MB enter and leave one coordinator at 7 ns per byte each, which explains 7 of the 8.4 s. Only compression, or several coordinators, would help.
 7. A partial grouping that reduces nothing should pass its rows on, and the warm-up runs no stage.

@@ -85,6 +85,7 @@ class AdaptiveStagesTest {
               List.of(
                   StageAdaptation.SPLIT_PARTITION,
                   StageAdaptation.MERGED_PARTITIONS,
+                  StageAdaptation.KEY_SHARES,
                   StageAdaptation.RELAYED_INPUT))
           .allMatch(adaptation -> getCoordinator(cluster).getAdaptationCount(adaptation) > 0);
       assertThat(getCoordinator(cluster).getFailedAttemptCount()).isPositive();

@@ -352,6 +352,7 @@ final class FragmentAttempt {
             new TaskId(run.id, task.index()),
             run.getTasks().getPiece(task).partition().keys().scans(),
             run.createInputs(task, context.sessionId(), participants::getPeer),
+            run.getTasks().getPiece(task).keyShare(),
             run.getInputRouting(task),
             run.getOutputRouting(task),
             getInlineWordLimit(run.placement.output(), run.getTasks().getPieceCount()),

@@ -8,6 +8,8 @@ public enum StageAdaptation {
   SPLIT_PARTITION,
   /** One piece had the exchanged rows of several partitions. */
   MERGED_PARTITIONS,
+  /** Several pieces read the same exchanged rows, and each kept some of their keys. */
+  KEY_SHARES,
   /** Its input passed through relay tasks. */
   RELAYED_INPUT,
   /** Its measured rows led to other stages for the rest of the fragment. */

@@ -18,6 +18,7 @@ import org.nunatak.query.access.OverlaySource;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.exchange.BlockBuffer;
+import org.nunatak.query.exchange.KeyShare;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.exchange.StageInput;
 import org.nunatak.query.execution.Bindings;
@@ -310,7 +311,8 @@ public final class StageCoordinator {
       Fragment fragment = result.report().fragment();
       BlockBuffer rows = result.rows();
       StageInput input =
-          new StageInput(rows.openPages(), rows.getRowCount(), Routing.fromPartitions(0));
+          new StageInput(
+              rows.openPages(), rows.getRowCount(), Routing.fromPartitions(0), KeyShare.ALL);
       fragment.stages().getLast().output().setInput(execution, () -> input);
       finishedFragmentCount.increment();
       if (plan.shape().isFullyReplicated()) {

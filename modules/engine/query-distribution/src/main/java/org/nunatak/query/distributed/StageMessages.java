@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.query.exchange.BlockBuffer;
+import org.nunatak.query.exchange.KeyShare;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.table.Buffers;
@@ -120,6 +121,7 @@ final class StageMessages {
    *
    * @param scanKeys the keys of each scan of the stage
    * @param inputs the rows of each input of the stage
+   * @param keyShare the rows that the task keeps of each divided input
    * @param inputRouting the routing of its source
    * @param inlineWordLimit the size up to which the output is part of the reply
    * @param finishedStages the IDs of the stages that are not expected to have further tasks
@@ -133,6 +135,7 @@ final class StageMessages {
       TaskId taskId,
       List<ScanKeys> scanKeys,
       List<TaskInput> inputs,
+      KeyShare keyShare,
       Routing inputRouting,
       Routing outputRouting,
       int inlineWordLimit,

@@ -8,6 +8,7 @@ import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Grid;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.stage.StageKey;
+import org.nunatak.query.stage.TaskMemory;
 
 /**
  * All that the protocol needs to know about a stage. Nodes are indexes into the participants.
@@ -18,6 +19,7 @@ import org.nunatak.query.stage.StageKey;
  * @param isRepeatable whether a task that runs again returns the same rows
  * @param pieceRowCount the rows of the source that justify a piece of their own
  * @param minSplitRowCount the fewest rows of the source in a part of a partition
+ * @param taskMemory null if the keys of a partition cannot be divided
  * @param forcedAdaptations those that happen however small the stage is
  */
 record StagePlacement(
@@ -31,6 +33,7 @@ record StagePlacement(
     boolean isRepeatable,
     double pieceRowCount,
     long minSplitRowCount,
+    @Nullable TaskMemory taskMemory,
     Set<StageAdaptation> forcedAdaptations) {
   /** Which partitions of a stage have work. */
   enum Division {
@@ -62,6 +65,7 @@ record StagePlacement(
         false,
         Double.MAX_VALUE,
         Long.MAX_VALUE,
+        null,
         Set.of());
   }
 }

@@ -154,6 +154,7 @@ final class StagePlacer {
                   : shape.isForced()
                       ? 1
                       : Math.clamp((long) pieceRowCount, 1, NodeSelector.ROWS_PER_NODE),
+              stage.allowsKeyShares() ? stage.estimate().taskMemory() : null,
               listForcedAdaptations(stage)));
     }
     return placements;

@@ -30,6 +30,7 @@ import org.nunatak.query.distributed.StageTasks.Output;
 import org.nunatak.query.distributed.StageTasks.Task;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.Routing;
+import org.nunatak.query.stage.TaskMemory;
 import org.nunatak.rpc.Peer;
 
 /**
@@ -151,11 +152,7 @@ final class StageRun {
   void startStage(BitSet avoidedNodes, long nowNanos) {
     pieces =
         (isRelay() ? pieces : cutPieces())
-            .stream()
-                .map(piece ->
-                    new Piece(
-                        piece.partition().avoidNodes(avoidedNodes), piece.rows(), piece.size()))
-                .toList();
+            .stream().map(piece -> piece.avoidNodes(avoidedNodes)).toList();
     tasks =
         new StageTasks(
             pieces,
@@ -172,14 +169,7 @@ final class StageRun {
                   placement.division() == Division.NONE || partitions.get(index).keys().hasKeys())
               .mapToObj(index -> new Piece(partitions.get(index), RowSelection.of(index), 1))
               .toList();
-      case BY_SOURCE ->
-          new PieceCutter(
-                  partitions,
-                  sumRowCounts(inputs.stream().limit(1)),
-                  placement.pieceRowCount(),
-                  placement.minSplitRowCount())
-              .cutPieces(
-                  listSuppliers().getFirst().listSenders(), sumRowCounts(inputs.stream().skip(1)));
+      case BY_SOURCE -> cutSource();
       case BY_CELLS -> listCells();
       // Only the first input can be selected by its senders.
       case BY_BRANCHES ->
@@ -190,6 +180,21 @@ final class StageRun {
                   Long.MAX_VALUE)
               .cutPieces(List.of(), new long[partitions.size()]);
     };
+  }
+
+  private List<Piece> cutSource() {
+    long[] rowCounts = sumRowCounts(inputs.stream().limit(1));
+    long[] tableRowCounts = sumRowCounts(inputs.stream().skip(1));
+    TaskMemory memory = placement.taskMemory();
+    int shareCount = memory == null ? 1 : memory.countKeyShares(rowCounts, tableRowCounts);
+    return new PieceCutter(
+            placement.partitions(),
+            rowCounts,
+            placement.pieceRowCount(),
+            placement.minSplitRowCount())
+        .cutPieces(listSuppliers().getFirst().listSenders(), tableRowCounts).stream()
+            .flatMap(piece -> piece.divideKeys(shareCount))
+            .toList();
   }
 
   private List<Piece> listCells() {
@@ -367,6 +372,9 @@ final class StageRun {
       adaptations.add(StageAdaptation.REPEATED_PIECE);
     }
     for (Piece piece : pieces) {
+      if (piece.keyShare().count() > 1) {
+        adaptations.add(StageAdaptation.KEY_SHARES);
+      }
       if (piece.rows().senders() != null) {
         adaptations.add(StageAdaptation.SPLIT_PARTITION);
       } else if (piece.rows().destinationLimit() > piece.rows().destination() + 1) {

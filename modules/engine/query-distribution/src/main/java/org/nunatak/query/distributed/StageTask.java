@@ -14,6 +14,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.query.distributed.StageMessages.TaskInput;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
 import org.nunatak.query.exchange.BlockBuffer;
+import org.nunatak.query.exchange.KeyShare;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.exchange.StageInput;
 import org.nunatak.query.exchange.StageOutput;
@@ -148,13 +149,16 @@ final class StageTask {
                   if (stage.source() != null) {
                     pages.requestPages();
                   }
-                  return new StageInput(pages, input.rowCount(), Routing.fromPartitions(0));
+                  return new StageInput(
+                      pages, input.rowCount(), Routing.fromPartitions(0), KeyShare.ALL);
                 });
           } else {
             PageFetcher pages = createOwnFetcher(input, execution.getMemory());
             pages.requestPages();
             Routing routing = isSource ? request.inputRouting() : Routing.fromPartitions(0);
-            exchange.setInput(execution, () -> new StageInput(pages, input.rowCount(), routing));
+            exchange.setInput(
+                execution,
+                () -> new StageInput(pages, input.rowCount(), routing, request.keyShare()));
           }
         });
   }

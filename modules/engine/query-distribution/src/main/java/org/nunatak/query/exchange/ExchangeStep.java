@@ -43,6 +43,11 @@ public final class ExchangeStep extends Step {
     return exchange instanceof Exchange.Broadcast;
   }
 
+  /** Returns whether all tasks that read one row know its key by the same ID. */
+  public boolean allowsKeyShares() {
+    return exchange instanceof Exchange.ByHash && !format.computedSlots().contains(exchange.slot());
+  }
+
   public RowFormat getFormat() {
     return format;
   }
@@ -179,9 +184,15 @@ public final class ExchangeStep extends Step {
               Buffers.ensureLength(runColumns[column], Math.max(initialCapacity, endRow));
         }
         codec.decodeBlock(block.page(), block.start(), runColumns, count);
-        count = endRow;
+        driver.getWorker().addWork(endRow - count);
+        count =
+            input.getKeyShare().equals(KeyShare.ALL)
+                ? endRow
+                : input
+                    .getKeyShare()
+                    .selectRows(runColumns, Ints.indexOf(slots, exchange.slot()), count, endRow);
       }
-      driver.getWorker().addWork(count);
+
       return count;
     }
 

@@ -12,23 +12,30 @@ public final class StageInput {
   private final Supplier<long[]> pages;
   private final long rowCount;
   private final Routing routing;
+  private final KeyShare keyShare;
   private long[] page = Buffers.NO_LONGS;
   private int position;
 
   /**
-   * Creates an input of {@code rowCount} rows.
+   * Creates an input of the {@code keyShare} of {@code rowCount} rows.
    *
    * @param pages returns the next page, or an empty one at the end; it may block
    * @param routing the routing that sent the rows here
    */
-  public StageInput(Supplier<long[]> pages, long rowCount, Routing routing) {
+  public StageInput(Supplier<long[]> pages, long rowCount, Routing routing, KeyShare keyShare) {
+    this.keyShare = keyShare;
     this.pages = pages;
     this.rowCount = rowCount;
     this.routing = routing;
   }
 
+  /** Returns the rows of the input, which are an estimate if it is a share of the keys. */
   long getRowCount() {
-    return rowCount;
+    return Math.ceilDiv(rowCount, keyShare.count());
+  }
+
+  KeyShare getKeyShare() {
+    return keyShare;
   }
 
   Routing getRouting() {

@@ -68,6 +68,14 @@ public record Stage(
         .sum();
   }
 
+  /** Returns whether several pieces may read one partition, and each keep some of its keys. */
+  public boolean allowsKeyShares() {
+    return source != null
+        && source.allowsKeyShares()
+        && scans.isEmpty()
+        && tableInputs.stream().allMatch(input -> input.isBroadcast() || input.allowsKeyShares());
+  }
+
   /** Returns the hash joins whose tables differ between the pieces of the stage. */
   public Set<Step> findDividedJoins() {
     Set<Step> dividedSteps = new HashSet<>();

@@ -70,8 +70,13 @@ final class StageBuilder {
   /** The work that a partial grouping or sort adds for each further piece. */
   private double pieceNanos;
 
-  /** The rows in those hash tables of the current stage that its pieces divide. */
+  /**
+   * The rows in those tables of the current stage that its pieces divide, apart from its groupings.
+   */
   private double heldRowCount;
+
+  /** The rows that its groupings hold. */
+  private double groupedRowCount;
 
   private double wholeTableBytes;
   private double localNodeCount;
@@ -373,10 +378,10 @@ final class StageBuilder {
     if (modifier instanceof GroupStep group
         && group.hasDistinctCalls()
         && phase != GroupPhase.MERGE) {
-      heldRowCount += rowCount;
+      groupedRowCount += rowCount;
     } else if (!(modifier instanceof SliceStep)
         && (phase != GroupPhase.PARTIAL || newRowCount >= rowCount)) {
-      heldRowCount += newRowCount;
+      groupedRowCount += newRowCount;
     }
     if (phase == GroupPhase.PARTIAL && newRowCount < rowCount) {
       pieceNanos +=
@@ -497,7 +502,7 @@ final class StageBuilder {
     ownerLookups.addAll(table.ownerLookups);
     pulledInputs.addAll(table.pulledInputs);
     addWork(table.work);
-    heldRowCount += table.heldRowCount;
+    heldRowCount += table.heldRowCount + table.groupedRowCount;
     wholeTableBytes += table.wholeTableBytes;
     operations.add(List.of(planned, List.copyOf(table.operations)));
     return table.createSegment();
@@ -596,6 +601,7 @@ final class StageBuilder {
     needsWholeKeys = false;
     pieceNanos = 0;
     heldRowCount = 0;
+    groupedRowCount = 0;
     wholeTableBytes = 0;
     grid = null;
     source = output;
@@ -637,14 +643,27 @@ final class StageBuilder {
         isUnknown ? Double.MAX_VALUE : work.dividedNanos() / JoinCosts.ROW_COST,
         (int) countHashNodes(),
         Math.max(
-            costs.countPiecesForMemory(heldRowCount),
+            costs.countPiecesForMemory(heldRowCount + groupedRowCount),
             isUnknown
                 ? UNKNOWN_PIECES_PER_NODE * costs.shape().nodeCount()
                 : JoinCosts.countPieces(taskWork, nodeCount, pieceNanos, pulledInputs)),
         costs.estimateStage(work, nodeCount, taskCount, pulledInputs)
             + costs.estimateTraffic(sentValueCount),
         outputStep,
-        grid);
+        grid,
+        estimateTaskMemory());
+  }
+
+  private TaskMemory estimateTaskMemory() {
+    if (costs.shape().isForced() && (long) rowCount % 2 == 0) {
+      return TaskMemory.FORCED;
+    }
+    // Without whole keys, a large partition is split by its senders, and so is its grouping.
+    return new TaskMemory(
+        costs.heapByteLimit() / JoinCosts.estimateTableBytes(1, 2),
+        source == null || !needsWholeKeys
+            ? 0
+            : groupedRowCount / Math.max(1, source.getEstimatedRowCount()));
   }
 
   /** Returns the steps of the current stage, followed by {@code laterSteps}. */

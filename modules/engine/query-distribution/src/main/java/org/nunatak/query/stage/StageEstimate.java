@@ -20,7 +20,8 @@ public record StageEstimate(
     double pieceCount,
     double timeNanos,
     @Nullable Step outputStep,
-    @Nullable Grid grid) {
+    @Nullable Grid grid,
+    TaskMemory taskMemory) {
   /** The samples of a scan do not divide it more finely. */
   public static final int MAX_PIECES_PER_NODE = 64;
 }

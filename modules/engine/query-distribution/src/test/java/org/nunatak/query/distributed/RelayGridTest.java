@@ -91,6 +91,7 @@ class RelayGridTest {
             true,
             1,
             1,
+            null,
             Set.of());
     return new StageRun(
         inputs.size(), StageSimulationTest.FRAGMENT, inputs.size(), placement, inputs);

@@ -24,6 +24,7 @@ import org.nunatak.query.access.LocalSource;
 import org.nunatak.query.distributed.StageMessages.SessionContext;
 import org.nunatak.query.distributed.StageMessages.TaskId;
 import org.nunatak.query.distributed.StageMessages.TaskRequest;
+import org.nunatak.query.exchange.KeyShare;
 import org.nunatak.query.exchange.Routing;
 import org.nunatak.query.planner.Statistics;
 import org.nunatak.query.schedule.QueryScheduler;
@@ -177,6 +178,7 @@ class StageSessionTest {
         new TaskId(0, taskIndex),
         List.of(),
         List.of(),
+        KeyShare.ALL,
         routing,
         routing,
         0,

@@ -368,6 +368,7 @@ class StageSimulationTest {
         true,
         (double) SLICES_PER_NODE / piecesPerNode,
         1,
+        null,
         forcedAdaptations);
   }
 
@@ -387,6 +388,7 @@ class StageSimulationTest {
         stage.isRepeatable(),
         stage.pieceRowCount(),
         stage.minSplitRowCount(),
+        null,
         stage.forcedAdaptations());
   }
 

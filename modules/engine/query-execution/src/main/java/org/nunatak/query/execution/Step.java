@@ -31,7 +31,7 @@ public abstract class Step {
   }
 
   /**
-   * Returns the rows that the step is known to output in {@code execution}, if it starts a
+   * Returns the measured rows that the step will output in {@code execution}, if it starts a
    * pipeline.
    */
   public OptionalLong findRowCount(Execution execution) {
