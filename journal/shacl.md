@@ -48,6 +48,21 @@ Jena still parses paths and supplies the vocabulary. Its validator remains the r
 `Dependencies` is an automaton of all paths that the shapes read, which is followed backward from each changed statement. An added type cannot violate `sh:class` outside a negation or a
 count, so it starts no walk. Otherwise, repeating the type of a popular node would validate every node that refers to it. `FocusValidatorTest` compares with Jena's full validation on random shapes.
 
+## Which values
+
+A write validated all values of each affected node. Beside 9,200 values that took 875 ms of CPU, and each writer's read set covered the others' adds. Beside a million, the spans of one read exhausted the heap.
+
+| Option | Verdict |
+|---|---|
+| Always validate only the affected values | Needs no read of the property. But small nodes would no longer have to be repaired as a whole, and `sh:minCount` and `sh:targetSubjectsOf` need a bounded read anyway |
+| Read a sample of 64 rows first | Chosen. A complete sample is the former read, in the same round. Otherwise the backward walk, which passes through exactly the affected values, supplies them once it has ended |
+
+A sample is not part of the read set. Only the statements that prove a count or an earlier membership in the target are, so concurrent adds do not invalidate each other. Other reads go out 4,096 patterns at a time.
+A changed subclass link starts a walk only if its superclass reaches a class that a shape names. Loads do neither, because a page of theirs lacks the other changes.
+`FocusValidatorTest` uses samples of one row, and also requires the result to hold after random changes outside the read set.
+
+MEASUREMENTS
+
 ## Races
 
 | Option | Verdict |

@@ -10,3 +10,4 @@ Independent testers (models) found these. Each test failed before its fix.
 | Under `LANG=fa_IR`, a JSON-LD number was stored with a Persian digit, and filters got 500 | `%d` follows the default locale | `Main` sets the root locale first, and an architecture test lets no other class set one. A static check of the 649 format calls would not have covered libraries | `fixed/test_locale_digits` |
 | A directory load skipped `.bzip2` and `.gzip` files | Only the short extensions were listed | Added, with `.zstd`; also for `export --output` | `BulkLoadTest` |
 | 650 concurrent updates of one key deposed the leader | Each commit cost O(n²) | [Queues and chains](../update-chains.md) | `HotKeyTest` |
+| One insert beside a million values of a shape ended the node | All values were validated, in one read | [Samples and affected values](../shacl.md#which-values) | `FocusValidatorTest` |

@@ -1,5 +1,6 @@
 package org.nunatak.shacl;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
@@ -17,9 +18,10 @@ import org.nunatak.storage.key.Key;
  *
  * @param termsById some of their terms, including the names of all their graphs
  * @param isScan whether {@code adds} are part of a scan that covers all targets
+ * @param samples present if these are all changes of one write to valid data
  */
 record Changes(
-    Collection<Key> adds, Collection<Key> retractions, Map<Long, Node> termsById, boolean isScan) {
+    Collection<Key> adds, Collection<Key> retractions, Map<Long, Node> termsById, boolean isScan, @Nullable SampleSource samples) {
   /**
    * Adds to {@code report} the results of the focus nodes that the changes of bound graphs affect.
    *
@@ -35,7 +37,7 @@ record Changes(
       Deadline deadline) {
     Set<Long> graphIds = findBoundGraphIds(binding);
     Set<Long> extendedGraphIds = adds.stream().map(Key::fourth).collect(Collectors.toSet());
-    try (FocusValidator validator = new FocusValidator(model, deadline)) {
+    try (FocusValidator validator = new FocusValidator(model, samples, deadline)) {
       adds.stream()
           .filter(quad -> graphIds.contains(quad.fourth()))
           .forEach(isScan ? validator::addTarget : quad -> validator.addChange(quad, false));

@@ -1,5 +1,6 @@
 package org.nunatak.shacl;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -42,6 +43,7 @@ record ClusterData(
     Deadline deadline)
     implements DataSource {
   private static final int BYTES_PER_QUAD = 192;
+  private static final int SAMPLE_ROW_LIMIT = 64;
   private static final int BYTES_PER_TERM = 256;
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
 
@@ -55,13 +57,9 @@ record ClusterData(
 
   @Override
   public void readMatches(Map<Key, Set<Key>> quadsByPattern, MemoryAccount memory) {
-    // No stored statement has the term of a placeholder.
-    List<Key> patterns =
-        quadsByPattern.keySet().stream()
-            .filter(pattern -> Longs.min(pattern.toArray()) >= 0)
-            .toList();
+    List<Key> patterns = listStoredPatterns(quadsByPattern);
     List<Span> spans = patterns.stream().map(ClusterData::findSpan).toList();
-    long[] graphIds = patterns.stream().mapToLong(Key::fourth).sorted().distinct().toArray();
+    long[] graphIds = listGraphIds(patterns);
     List<QuadPages.Page> stored = readAllPages(new QuadPages.Stored(), graphIds, spans, memory);
     stored.forEach(page -> updateMatches(quadsByPattern, page.adds(), Set::add));
     if (load != null) {
@@ -71,6 +69,36 @@ record ClusterData(
       staged.forEach(page -> updateMatches(quadsByPattern, page.retractions(), Set::remove));
       staged.forEach(page -> updateMatches(quadsByPattern, page.adds(), Set::add));
     }
+  }
+
+  /**
+   * Like {@link #readMatches} without a load, but reads few matches of each pattern in one round.
+   * Returns the patterns that may have more.
+   */
+  Set<Key> readFirstMatches(Map<Key, Set<Key>> quadsByPattern, MemoryAccount memory) {
+    List<Key> patterns = listStoredPatterns(quadsByPattern);
+    if (patterns.isEmpty()) {
+      return Set.of();
+    }
+    List<QuadPages.Page> pages =
+        readPages(
+            new QuadPages.Query(new QuadPages.Stored(), listGraphIds(patterns), isBulk, SAMPLE_ROW_LIMIT),
+            patterns.stream().map(ClusterData::findSpan).toList());
+    reservePages(pages, memory);
+    pages.forEach(page -> updateMatches(quadsByPattern, page.adds(), Set::add));
+    SpanSet remainder = SpanSet.of(listRemainingSpans(pages));
+    return patterns.stream()
+        .filter(pattern -> !remainder.intersect(findSpan(pattern)).isEmpty())
+        .collect(Collectors.toSet());
+  }
+
+  /** No stored statement has the term of a placeholder. */
+  private static List<Key> listStoredPatterns(Map<Key, Set<Key>> quadsByPattern) {
+    return quadsByPattern.keySet().stream().filter(pattern -> Longs.min(pattern.toArray()) >= 0).toList();
+  }
+
+  private static long[] listGraphIds(List<Key> patterns) {
+    return patterns.stream().mapToLong(Key::fourth).sorted().distinct().toArray();
   }
 
   /** Returns whether a named graph has no statements but {@code retractions}. */
@@ -144,24 +172,31 @@ record ClusterData(
     List<QuadPages.Page> allPages = new ArrayList<>();
     for (List<Span> remaining = spans; !remaining.isEmpty(); ) {
       List<QuadPages.Page> pages = readPages(source, graphIds, remaining);
-      pages.forEach(page ->
-          memory.reserveBytes(
-              ((long) page.adds().length + page.retractions().length)
-                  / IndexOrder.COLUMN_COUNT
-                  * BYTES_PER_QUAD));
+      reservePages(pages, memory);
       allPages.addAll(pages);
       remaining = listRemainingSpans(pages);
     }
     return allPages;
   }
 
+  private static void reservePages(List<QuadPages.Page> pages, MemoryAccount memory) {
+    for (QuadPages.Page page : pages) {
+      long cellCount = (long) page.adds().length + page.retractions().length;
+      memory.reserveBytes(cellCount / IndexOrder.COLUMN_COUNT * BYTES_PER_QUAD);
+    }
+  }
+
   List<QuadPages.Page> readPages(QuadPages.Source source, long[] graphIds, List<Span> spans) {
+    return readPages(new QuadPages.Query(source, graphIds, isBulk), spans);
+  }
+
+  private List<QuadPages.Page> readPages(QuadPages.Query query, List<Span> spans) {
     deadline.checkActive();
     return Futures.await(
         gateway
             .getQuadPages()
             .readPages(
-                new QuadPages.Query(source, graphIds, isBulk),
+query,
                 SpanSet.of(spans).getSpans(),
                 timestamp,
                 READ_TIMEOUT),

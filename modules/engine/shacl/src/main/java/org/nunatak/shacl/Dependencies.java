@@ -57,6 +57,9 @@ final class Dependencies {
 
     /** Whether such a node is certainly in a target of {@link #shapes}. */
     boolean impliesTarget;
+
+    /** For a state of types and their superclasses, the classes that the shapes look for. */
+    final Set<Node> namedClasses = new HashSet<>();
   }
 
   /** The nodes that have a type. */
@@ -65,7 +68,7 @@ final class Dependencies {
   /** The classes whose instances may be targets. */
   final State targetClassState = new State();
 
-  final Set<Node> targetClasses = new HashSet<>();
+  final Set<Node> targetClasses = targetClassState.namedClasses;
   final ListMultimap<Node, State> statesByTargetNode = ArrayListMultimap.create();
   final ListMultimap<Node, Transition> transitionsByPredicate = ArrayListMultimap.create();
 
@@ -124,7 +127,9 @@ final class Dependencies {
       addStep(valueState, Node.ANY, false);
     }
     if (graph.statements().contains(shape, SHACL.class_, Node.ANY)) {
-      addClassReads(valueState, new State(), isMonotonic ? Trigger.RETRACTION : Trigger.ANY_CHANGE);
+      State classState = new State();
+      classState.namedClasses.addAll(graph.listValues(shape, SHACL.class_));
+      addClassReads(valueState, classState, isMonotonic ? Trigger.RETRACTION : Trigger.ANY_CHANGE);
     }
     graph
         .listValues(shape, SHACL.property)

@@ -1,5 +1,16 @@
 package org.nunatak.shacl;
 
+import org.nunatak.shacl.ShapeEvaluator.Verdict;
+import org.nunatak.shacl.ShapeEvaluator.Scope;
+import org.jspecify.annotations.Nullable;
+import org.apache.jena.vocabulary.RDFS;
+import org.apache.jena.vocabulary.RDF;
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.LinkedHashMap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayDeque;
@@ -18,13 +29,22 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 
-/** Validates the focus nodes of one shapes graph that some statements affect. Not thread-safe. */
+/**
+ * Validates the focus nodes of one shapes graph that some statements affect. It walks backward from
+ * the statements along the {@link Dependencies}. A focus node with many values waits for the end of
+ * that walk, which has then passed through exactly the values that need a validation. Not
+ * thread-safe.
+ */
 final class FocusValidator implements AutoCloseable {
   private static final int BATCH_VISIT_COUNT = 512;
   private static final int BYTES_PER_VISIT = 96;
+  private static final int BYTES_PER_AFFECTED_QUAD = 256;
 
   /** Larger changes fill their rounds anyway, so predicting their reads would gain nothing. */
   private static final int PREDICTED_ADD_LIMIT = 256;
+
+  /** With more retracted subclass links, each counts as a change of the hierarchy. */
+  private static final int RETRACTED_LINK_LIMIT = 64;
 
   /** A focus node of a shape in one graph. */
   record Focus(Node shape, long nodeId, long graphId) {}
@@ -35,21 +55,40 @@ final class FocusValidator implements AutoCloseable {
     boolean acceptResults(Focus focus, ShapeEvaluator.Results results);
   }
 
-  private record Visit(Dependencies.State state, long nodeId, long graphId) {}
+  /** Work that is repeated until it has no miss. */
+  private sealed interface Task {}
+
+  private record Visit(Dependencies.State state, long nodeId, long graphId) implements Task {}
+
+  /** A changed rdfs:subClassOf statement, which may start the walk from its subject. */
+  private record ClassLink(Dependencies.Transition transition, Key quad) implements Task {}
+
+  private record LargeFocus(Shape shape, long nodeId, long graphId) implements Task {}
 
   private final ShapeModel model;
   private final Dependencies dependencies;
+  private final @Nullable SampleSource samples;
   private final Deadline deadline;
   private final MemoryAccount memory;
   private final Set<Visit> knownVisits = new HashSet<>();
-  private final Deque<Visit> pendingVisits = new ArrayDeque<>();
+  private final Deque<Task> pendingTasks = new ArrayDeque<>();
+
+  /** The value is whether the changes may have put the node into the shape's target. */
+  private final Map<LargeFocus, Boolean> largeFoci = new LinkedHashMap<>();
+
+  private final SetMultimap<Key, Key> affectedQuadsByPattern = HashMultimap.create();
+  private final Set<Long> detachedClassIds = new HashSet<>();
   private final Set<Focus> validatedFoci = new HashSet<>();
   private final ListMultimap<Key, Key> addsByPattern = ArrayListMultimap.create();
   private final Map<Long, ClassHierarchy> hierarchiesByGraph = new HashMap<>();
   private int addCount;
+  private boolean addsClassLinks;
+  private boolean isWalkComplete;
   private boolean isStopped;
 
-  FocusValidator(ShapeModel model, Deadline deadline) {
+  /** {@code samples} is present if the changes are all those of one write to valid data. */
+  FocusValidator(ShapeModel model, @Nullable SampleSource samples, Deadline deadline) {
+    this.samples = samples;
     this.model = model;
     this.deadline = deadline;
     dependencies = model.dependencies;
@@ -61,12 +100,38 @@ final class FocusValidator implements AutoCloseable {
     if (!isRetraction && addCount++ < PREDICTED_ADD_LIMIT) {
       DataSource.listPatterns(quad).forEach(pattern -> addsByPattern.put(pattern, quad));
     }
-    addOrigins(quad, transition -> transition.trigger().matchesChange(isRetraction));
+    boolean isClassLink = quad.second() == model.getId(RDFS.Nodes.subClassOf);
+    addsClassLinks |= isClassLink && !isRetraction;
+    if (isClassLink && isRetraction && detachedClassIds.size() <= RETRACTED_LINK_LIMIT) {
+      detachedClassIds.add(quad.first());
+    }
+    forEachTransition(
+        quad,
+        transition -> {
+          if (!transition.trigger().matchesChange(isRetraction)) {
+            return;
+          }
+          // A page of a load or of a difference lacks the other retracted links.
+          if (samples != null && !transition.origin().namedClasses.isEmpty()) {
+            memory.reserveBytes(BYTES_PER_VISIT);
+            pendingTasks.add(new ClassLink(transition, quad));
+          } else if (isRetraction) {
+            addOrigin(transition, quad);
+          } else {
+            followQuad(transition, quad);
+          }
+        });
   }
 
   /** Includes the node that the present {@code quad} may put in a target. */
   void addTarget(Key quad) {
-    addOrigins(quad, FocusValidator::selectsTarget);
+    forEachTransition(
+        quad,
+        transition -> {
+          if (selectsTarget(transition)) {
+            addOrigin(transition, quad);
+          }
+        });
   }
 
   static boolean selectsTarget(Dependencies.Transition transition) {
@@ -80,16 +145,23 @@ final class FocusValidator implements AutoCloseable {
         (node, state) -> addVisit(state, model.getId(node), graphId));
   }
 
-  private void addOrigins(Key quad, Predicate<Dependencies.Transition> filter) {
+  private void forEachTransition(Key quad, Consumer<Dependencies.Transition> action) {
     Node constant = model.findConstant(quad.second());
     for (Node predicate : constant == null ? List.of(Node.ANY) : List.of(Node.ANY, constant)) {
-      for (Dependencies.Transition transition :
-          dependencies.transitionsByPredicate.get(predicate)) {
-        if (filter.test(transition)) {
-          addOrigin(transition, quad);
-        }
-      }
+      dependencies.transitionsByPredicate.get(predicate).forEach(action);
     }
+  }
+
+  /** Walks backward through the present {@code quad}, whose value is thus affected. */
+  private void followQuad(Dependencies.Transition transition, Key quad) {
+    boolean isInverse = transition.isInverse();
+    long nodeId = isInverse ? quad.third() : quad.first();
+    if (samples != null
+        && affectedQuadsByPattern.put(
+            ReadBatch.createPattern(model, nodeId, transition.predicate(), isInverse, quad.fourth()), quad)) {
+      memory.reserveBytes(BYTES_PER_AFFECTED_QUAD);
+    }
+    addOrigin(transition, quad);
   }
 
   private void addOrigin(Dependencies.Transition transition, Key quad) {
@@ -101,7 +173,7 @@ final class FocusValidator implements AutoCloseable {
     Visit visit = new Visit(state, nodeId, graphId);
     if (knownVisits.add(visit)) {
       memory.reserveBytes(BYTES_PER_VISIT);
-      pendingVisits.add(visit);
+      pendingTasks.add(visit);
       state.includedStates.forEach(included -> addVisit(included, nodeId, graphId));
     }
   }
@@ -113,14 +185,14 @@ final class FocusValidator implements AutoCloseable {
    */
   void validateNodes(
       DataSource source, Map<Long, Node> knownTerms, PatternSet readSet, ResultSink sink) {
-    while (!pendingVisits.isEmpty() && !isStopped) {
+    while (!pendingTasks.isEmpty() && !isStopped) {
       try (MemoryAccount batchMemory = memory.openChild("SHACL validation")) {
         ReadBatch batch =
-            new ReadBatch(model, source, addsByPattern, readSet, batchMemory, deadline);
+            new ReadBatch(model, source, samples, addsByPattern, readSet, batchMemory, deadline);
         knownTerms.forEach(batch::addTerm);
         runBatch(
             batch,
-            new ShapeEvaluator(model, batch, this::getHierarchy, batchMemory, deadline),
+            new ShapeEvaluator(model, batch, this::getHierarchy, affectedQuadsByPattern, batchMemory, deadline),
             sink);
       }
     }
@@ -131,39 +203,68 @@ final class FocusValidator implements AutoCloseable {
   }
 
   private void runBatch(ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
-    List<Visit> incompleteVisits = new ArrayList<>();
+    List<Task> incompleteTasks = new ArrayList<>();
     int startedCount = 0;
     while (true) {
-      incompleteVisits.removeIf(visit -> tryVisit(visit, batch, evaluator, sink));
-      for (; startedCount < BATCH_VISIT_COUNT && !pendingVisits.isEmpty(); startedCount++) {
-        Visit visit = pendingVisits.remove();
-        if (!tryVisit(visit, batch, evaluator, sink)) {
-          incompleteVisits.add(visit);
+      incompleteTasks.removeIf(task -> tryTask(task, batch, evaluator, sink));
+      for (; startedCount < BATCH_VISIT_COUNT && !pendingTasks.isEmpty(); startedCount++) {
+        Task task = pendingTasks.remove();
+        if (!tryTask(task, batch, evaluator, sink)) {
+          incompleteTasks.add(task);
         }
       }
-      if (incompleteVisits.isEmpty() || isStopped) {
+      if (incompleteTasks.isEmpty() && pendingTasks.isEmpty() && !isWalkComplete) {
+        isWalkComplete = true;
+        pendingTasks.addAll(largeFoci.keySet());
+      } else if (incompleteTasks.isEmpty() || isStopped) {
         return;
+      } else {
+        batch.fetchMisses();
       }
-      batch.fetchMisses();
     }
   }
 
-  /** Returns false if {@code visit} must be repeated after the next fetch. */
-  private boolean tryVisit(
-      Visit visit, ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
+  /** Returns false if {@code task} must be repeated after the next fetch. */
+  private boolean tryTask(Task task, ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
     deadline.checkActive();
     long missCount = batch.getMissCount();
+    switch (task) {
+      case Visit visit -> visitNode(visit, batch, evaluator, sink);
+      case ClassLink link -> {
+        if (mayAlterSubclasses(link, evaluator) && batch.getMissCount() == missCount) {
+          addOrigin(link.transition, link.quad);
+        }
+      }
+      case LargeFocus large -> validateLargeFocus(large, batch, evaluator, sink);
+    }
+    return batch.getMissCount() == missCount;
+  }
+
+  /** Returns whether the link may move its subject into or out of a class that a shape names. */
+  private boolean mayAlterSubclasses(ClassLink link, ShapeEvaluator evaluator) {
+    Key quad = link.quad;
+    Set<Node> namedClasses = link.transition.origin().namedClasses;
+    if (link.transition.trigger() == Dependencies.Trigger.RETRACTION
+        && namedClasses.stream().allMatch(named -> evaluator.isSubclass(quad.first(), named, quad.fourth()))) {
+      return false;
+    }
+    // Before the changes, a path to a named class may have gone on through a retracted link.
+    return detachedClassIds.size() > RETRACTED_LINK_LIMIT
+        || Stream.concat(namedClasses.stream().map(model::getId), detachedClassIds.stream())
+            .anyMatch(classId -> evaluator.isSubclass(quad.third(), classId, quad.fourth()));
+  }
+
+  private void visitNode(Visit visit, ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
     if (!visit.state.equals(dependencies.targetClassState)
         || dependencies.targetClasses.stream()
             .anyMatch(target -> evaluator.isSubclass(visit.nodeId, target, visit.graphId))) {
       for (Dependencies.Transition transition : visit.state.incomingTransitions) {
         batch
             .findQuads(visit.nodeId, transition.predicate(), !transition.isInverse(), visit.graphId)
-            .forEach(quad -> addOrigin(transition, quad));
+            .forEach(quad -> followQuad(transition, quad));
       }
     }
     visit.state.shapes.forEach(shape -> validateShape(shape, visit, batch, evaluator, sink));
-    return batch.getMissCount() == missCount;
   }
 
   private void validateShape(
@@ -173,26 +274,82 @@ final class FocusValidator implements AutoCloseable {
       return;
     }
     long missCount = batch.getMissCount();
+    boolean isInstanceVisit = visit.state.equals(dependencies.instanceState);
     boolean isTarget =
         visit.state.impliesTarget
-            || model.targetsByShape.getOrDefault(shape, List.of()).stream()
-                .anyMatch(target -> isInTarget(visit, target, batch, evaluator));
+            || listTargets(shape).stream().anyMatch(target -> isInTarget(visit, target, batch, evaluator));
     // A node with a property of the shape is probably a target, so its reads share the round of its
     // types.
-    boolean isProbableTarget =
-        batch.getMissCount() != missCount && !visit.state.equals(dependencies.instanceState);
+    boolean isProbableTarget = batch.getMissCount() != missCount && !isInstanceVisit;
     if (!isTarget && !isProbableTarget) {
       return;
     }
-    ShapeEvaluator.Verdict verdict = evaluator.evaluateShape(shape, visit.nodeId, visit.graphId);
-    if (batch.getMissCount() == missCount) {
-      memory.reserveBytes(BYTES_PER_VISIT);
+    Scope scope = samples == null ? Scope.ALL_VALUES : Scope.FEW_VALUES;
+    Verdict verdict = evaluator.evaluateShape(shape, visit.nodeId, visit.graphId, scope);
+    if (batch.getMissCount() != missCount) {
+      return;
+    }
+    memory.reserveBytes(BYTES_PER_VISIT);
+    if (verdict == Verdict.UNDECIDED) {
+      largeFoci.merge(
+          new LargeFocus(shape, visit.nodeId, visit.graphId),
+          visit.state.impliesTarget || isInstanceVisit,
+          Boolean::logicalOr);
+    } else {
       validatedFoci.add(focus);
-      if (verdict != ShapeEvaluator.Verdict.CONFORMING) {
-        isStopped |=
-            !sink.acceptResults(focus, evaluator.getResults(shape, visit.nodeId, visit.graphId));
+      reportVerdict(focus, verdict, evaluator.getResults(shape, visit.nodeId, visit.graphId, scope), sink);
+    }
+  }
+
+  private void validateLargeFocus(LargeFocus large, ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
+    Focus focus = new Focus(large.shape.node, large.nodeId, large.graphId);
+    if (validatedFoci.contains(focus)) {
+      return;
+    }
+    long missCount = batch.getMissCount();
+    boolean wasTarget =
+        !requireNonNull(largeFoci.get(large))
+            || listTargets(large.shape).stream().anyMatch(target -> wasInTarget(large, target, batch, evaluator));
+    Scope scope = wasTarget || batch.getMissCount() != missCount ? Scope.AFFECTED_VALUES : Scope.ALL_VALUES;
+    Verdict verdict = evaluator.evaluateShape(large.shape, large.nodeId, large.graphId, scope);
+    if (batch.getMissCount() == missCount) {
+      reportVerdict(focus, verdict, evaluator.getResults(large.shape, large.nodeId, large.graphId, scope), sink);
+    }
+  }
+
+  private void reportVerdict(Focus focus, Verdict verdict, ShapeEvaluator.Results results, ResultSink sink) {
+    if (verdict != Verdict.CONFORMING) {
+      isStopped |= !sink.acceptResults(focus, results);
+    }
+  }
+
+  private List<ShapeGraph.Target> listTargets(Shape shape) {
+    return model.targetsByShape.getOrDefault(shape, List.of());
+  }
+
+  /** Returns whether a statement that the changes keep proves that the node was in the target. */
+  private boolean wasInTarget(LargeFocus large, ShapeGraph.Target target, ReadBatch batch, ShapeEvaluator evaluator) {
+    if (target.parameter().equals(SHACL.targetNode)) {
+      return large.nodeId == model.getId(target.value());
+    }
+    boolean isClass = target.parameter().equals(SHACL.targetClass);
+    SampleSource.Sample sample =
+        batch.findSample(
+            ReadBatch.createPattern(
+                model,
+                large.nodeId,
+                isClass ? RDF.Nodes.type : target.value(),
+                target.parameter().equals(SHACL.targetObjectsOf),
+                large.graphId));
+    for (Key quad : sample == null ? Set.<Key>of() : sample.keptQuads()) {
+      if (!isClass
+          || quad.third() == model.getId(target.value())
+          || (!addsClassLinks && evaluator.isSubclass(quad.third(), target.value(), large.graphId))) {
+        batch.recordWitness(quad);
+        return true;
       }
     }
+    return false;
   }
 
   private boolean isInTarget(
@@ -204,7 +361,7 @@ final class FocusValidator implements AutoCloseable {
       return evaluator.isInstance(visit.nodeId, target.value(), visit.graphId);
     }
     boolean isInverse = target.parameter().equals(SHACL.targetObjectsOf);
-    return !batch.findQuads(visit.nodeId, target.value(), isInverse, visit.graphId).isEmpty();
+    return batch.hasQuads(ReadBatch.createPattern(model, visit.nodeId, target.value(), isInverse, visit.graphId));
   }
 
   @Override

@@ -138,7 +138,7 @@ final class ParallelScan {
   /** A target node is a focus node even in an empty graph. */
   private void validateTargetNodes(ShapeRules.Binding binding, ShapeModel model) {
     Map<Long, Node> graphNames = findListedGraphs(binding);
-    try (FocusValidator validator = new FocusValidator(model, deadline)) {
+    try (FocusValidator validator = new FocusValidator(model, null, deadline)) {
       graphNames.keySet().forEach(validator::addTargetNodes);
       if (ShapeContext.isBound(binding, null)) {
         validator.addTargetNodes(IndexOrder.DEFAULT_GRAPH);
@@ -276,7 +276,7 @@ final class ParallelScan {
             retractions,
             context.readGraphNames(
                 Stream.concat(adds.stream(), retractions.stream()).mapToLong(Key::fourth), data),
-            source instanceof QuadPages.Stored);
+            source instanceof QuadPages.Stored, null);
     models.forEach((binding, model) -> {
       Set<Long> graphIds = changes.findBoundGraphIds(binding);
       synchronized (scannedGraphs) {

@@ -1,5 +1,6 @@
 package org.nunatak.shacl;
 
+import java.util.OptionalLong;
 import java.util.List;
 import org.apache.jena.graph.Node;
 import org.apache.jena.shacl.vocabulary.SHACL;
@@ -19,12 +20,20 @@ final class Shape {
   final List<Node> messages;
   final List<Constraint> constraints;
 
+  /**
+   * Present if each constraint either judges each value by itself or is an sh:minCount, of which
+   * this is the largest. A change then need not validate the values that it does not affect.
+   */
+  final OptionalLong separableMinimumCount;
+
   Shape(
       Node node,
       @Nullable PathAutomaton path,
       Node severity,
       List<Node> messages,
-      List<Constraint> constraints) {
+      List<Constraint> constraints,
+ OptionalLong separableMinimumCount) {
+    this.separableMinimumCount = separableMinimumCount;
     this.node = node;
     this.path = path;
     this.severity = severity;

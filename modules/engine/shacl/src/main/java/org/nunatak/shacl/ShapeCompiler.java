@@ -1,5 +1,6 @@
 package org.nunatak.shacl;
 
+import java.util.OptionalLong;
 import static org.nunatak.shacl.Constraints.createCountConstraint;
 import static org.nunatak.shacl.Constraints.createLengthConstraint;
 import static org.nunatak.shacl.Constraints.createTermConstraint;
@@ -27,6 +28,10 @@ import org.nunatak.shacl.Shape.Constraint;
 final class ShapeCompiler {
   private static final int MESSAGE_TERM_LENGTH = 200;
 
+  /** The parameters, besides sh:minCount, whose constraints depend on several values at once. */
+  private static final List<Node> JOINT_PARAMETERS =
+      List.of(SHACL.maxCount, SHACL.qualifiedValueShape, SHACL.uniqueLang, SHACL.hasValue, SHACL.equals, SHACL.disjoint, SHACL.lessThan, SHACL.lessThanOrEquals);
+
   private final ShapeGraph graph;
   private final Map<Node, Shape> shapesByNode = new HashMap<>();
 
@@ -50,10 +55,18 @@ final class ShapeCompiler {
               graph.findPath(node).map(PathAutomaton::new).orElse(null),
               graph.findValue(node, SHACL.severity).orElse(SHACL.Violation),
               graph.listValues(node, SHACL.message),
-              constraints);
+              constraints, findSeparableMinimumCount(node));
       shapesByNode.put(node, shape);
     }
     return shape;
+  }
+
+  /** See {@link Shape#separableMinimumCount}. */
+  private OptionalLong findSeparableMinimumCount(Node shape) {
+    return graph.isDeactivated(shape) || JOINT_PARAMETERS.stream().anyMatch(parameter -> graph.statements().contains(shape, parameter, Node.ANY))
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            graph.listValues(shape, SHACL.minCount).stream().mapToLong(ShapeGraph::parseCount).max().orElse(0));
   }
 
   private Stream<Constraint> compileParameter(Triple parameter) {

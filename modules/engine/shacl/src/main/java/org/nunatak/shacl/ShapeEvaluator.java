@@ -1,5 +1,12 @@
 package org.nunatak.shacl;
 
+import org.apache.jena.sparql.path.P_Inverse;
+import java.util.Set;
+import java.util.OptionalLong;
+import java.util.List;
+import java.util.Iterator;
+import java.util.HashSet;
+import com.google.common.collect.SetMultimap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -31,7 +38,18 @@ final class ShapeEvaluator {
   enum Verdict {
     CONFORMING,
     WARNING,
-    VIOLATION
+    VIOLATION,
+    /** The node has too many values for {@link Scope#FEW_VALUES}. */
+    UNDECIDED
+  }
+
+  /** Which values of a focus node's own properties an evaluation covers. */
+  enum Scope {
+    ALL_VALUES,
+    /** All, unless a property with separable constraints has more than its sample. */
+    FEW_VALUES,
+    /** Of such a property, only the affected values. The node must have been a valid target. */
+    AFFECTED_VALUES
   }
 
   /** A validation result. {@code message} applies unless the shape has its own. */
@@ -49,7 +67,7 @@ final class ShapeEvaluator {
     void listResults(boolean includesWarnings, Predicate<Result> consumer);
   }
 
-  private record Evaluation(Shape shape, long nodeId, long graphId) {}
+  private record Evaluation(Shape shape, long nodeId, long graphId, Scope scope) {}
 
   /** A verdict with a miss holds only in its round. */
   private record CachedVerdict(Verdict verdict, boolean hasMiss, int roundIndex) {}
@@ -59,28 +77,40 @@ final class ShapeEvaluator {
   private final ShapeModel model;
   private final ReadBatch batch;
   private final LongFunction<ClassHierarchy> hierarchies;
+  private final SetMultimap<Key, Key> affectedQuadsByPattern;
   private final MemoryAccount memory;
   private final Deadline deadline;
   private final Map<Evaluation, CachedVerdict> verdicts = new HashMap<>();
   private final Map<SearchKey, PathSearch> searches = new HashMap<>();
 
-  /** {@code hierarchies} gives the hierarchy of a graph ID. */
+  /**
+   * Creates an evaluator.
+   *
+   * @param hierarchies gives the hierarchy of a graph ID
+   * @param affectedQuadsByPattern the present statements that are added, or whose values the changes
+   *     can invalidate
+   */
   ShapeEvaluator(
       ShapeModel model,
       ReadBatch batch,
       LongFunction<ClassHierarchy> hierarchies,
+      SetMultimap<Key, Key> affectedQuadsByPattern,
       MemoryAccount memory,
       Deadline deadline) {
     this.model = model;
     this.batch = batch;
     this.hierarchies = hierarchies;
+    this.affectedQuadsByPattern = affectedQuadsByPattern;
     this.memory = memory;
     this.deadline = deadline;
   }
 
   /** The verdict is provisional if the batch has counted a miss during this call. */
-  Verdict evaluateShape(Shape shape, long nodeId, long graphId) {
-    Evaluation evaluation = new Evaluation(shape, nodeId, graphId);
+  Verdict evaluateShape(Shape shape, long nodeId, long graphId, Scope scope) {
+    return evaluateShape(new Evaluation(shape, nodeId, graphId, scope));
+  }
+
+  private Verdict evaluateShape(Evaluation evaluation) {
     CachedVerdict cached = verdicts.get(evaluation);
     if (cached == null) {
       memory.reserveBytes(BYTES_PER_VERDICT);
@@ -100,10 +130,10 @@ final class ShapeEvaluator {
   }
 
   /** Requires a verdict of {@link #evaluateShape} without a miss. */
-  Results getResults(Shape shape, long nodeId, long graphId) {
+  Results getResults(Shape shape, long nodeId, long graphId, Scope scope) {
     return (includesWarnings, consumer) ->
         new Listing(includesWarnings ? Verdict.WARNING : Verdict.VIOLATION, consumer)
-            .listResults(new Evaluation(shape, nodeId, graphId));
+            .listResults(new Evaluation(shape, nodeId, graphId, scope));
   }
 
   boolean isInstance(long nodeId, Node classNode, long graphId) {
@@ -112,16 +142,55 @@ final class ShapeEvaluator {
   }
 
   boolean isSubclass(long classId, Node superclass, long graphId) {
-    return hierarchies.apply(graphId).isSubclass(classId, model.getId(superclass), batch);
+    return isSubclass(classId, model.getId(superclass), graphId);
   }
 
-  private LongSet findValueIds(Evaluation evaluation) {
+  boolean isSubclass(long classId, long superclassId, long graphId) {
+    return hierarchies.apply(graphId).isSubclass(classId, superclassId, batch);
+  }
+
+  /**
+   * Returns the matches of {@code pattern} that {@code scope} covers, or null if the verdict is
+   * {@link Verdict#UNDECIDED}. If there are {@code minimumCount} matches, it returns that many.
+   */
+  private @Nullable Collection<Key> findQuadsInScope(Key pattern, Scope scope, long minimumCount) {
+    if (scope == Scope.ALL_VALUES) {
+      return batch.findQuads(pattern);
+    }
+    SampleSource.Sample sample = batch.findSample(pattern);
+    if (sample == null) {
+      return batch.getPredictedQuads(pattern);
+    }
+    if (sample.isComplete() || sample.keptQuads().size() < Math.max(1, minimumCount)) {
+      return batch.findQuads(pattern);
+    }
+    if (scope == Scope.FEW_VALUES) {
+      return null;
+    }
+    Set<Key> quads = new HashSet<>(affectedQuadsByPattern.get(pattern));
+    for (Iterator<Key> kept = sample.keptQuads().iterator(); quads.size() < minimumCount; ) {
+      Key witness = kept.next();
+      batch.recordWitness(witness);
+      quads.add(witness);
+    }
+    return quads;
+  }
+
+  /** Returns null if the verdict is {@link Verdict#UNDECIDED}. */
+  private @Nullable LongSet findValueIds(Evaluation evaluation) {
     PathAutomaton path = evaluation.shape.path;
     if (path == null) {
       return LongSet.of(evaluation.nodeId);
     }
-    if (path.syntax instanceof P_Link link) {
-      return findObjectIds(evaluation, link.getNode());
+    boolean isInverse = path.syntax instanceof P_Inverse;
+    if ((path.syntax instanceof P_Inverse inverse ? inverse.getSubPath() : path.syntax) instanceof P_Link link) {
+      OptionalLong minimumCount = evaluation.shape.separableMinimumCount;
+      Collection<Key> quads =
+          findQuadsInScope(
+              ReadBatch.createPattern(model, evaluation.nodeId, link.getNode(), isInverse, evaluation.graphId),
+              minimumCount.isPresent() ? evaluation.scope : Scope.ALL_VALUES,
+              minimumCount.orElse(0));
+      return quads == null ? null : collectIds(quads, isInverse);
     }
     SearchKey key = new SearchKey(path, evaluation.nodeId, evaluation.graphId);
     PathSearch search = searches.get(key);
@@ -137,11 +206,9 @@ final class ShapeEvaluator {
     return search.getValueIds();
   }
 
-  private LongSet findObjectIds(Evaluation evaluation, Node predicate) {
-    Collection<Key> quads =
-        batch.findQuads(evaluation.nodeId, predicate, false, evaluation.graphId);
+  private static LongSet collectIds(Collection<Key> quads, boolean isInverse) {
     LongSet ids = new LongOpenHashSet(quads.size());
-    quads.forEach(quad -> ids.add(quad.third()));
+    quads.forEach(quad -> ids.add(isInverse ? quad.first() : quad.third()));
     return ids;
   }
 
@@ -161,7 +228,7 @@ final class ShapeEvaluator {
     }
 
     void listResults(Evaluation evaluation) {
-      if (includesVerdict(evaluateShape(evaluation.shape, evaluation.nodeId, evaluation.graphId))) {
+      if (includesVerdict(evaluateShape(evaluation))) {
         new FocusValues(evaluation, this).evaluateConstraints();
       }
     }
@@ -172,17 +239,26 @@ final class ShapeEvaluator {
     final LongSet valueIds;
     private final Evaluation evaluation;
     private final @Nullable Listing listing;
-    private Verdict verdict = Verdict.CONFORMING;
+    private Verdict verdict;
 
     private FocusValues(Evaluation evaluation, @Nullable Listing listing) {
       this.evaluation = evaluation;
       this.listing = listing;
-      valueIds = evaluation.shape.constraints.isEmpty() ? LongSet.of() : findValueIds(evaluation);
+      LongSet ids = evaluation.shape.constraints.isEmpty() ? LongSet.of() : findValueIds(evaluation);
+      valueIds = ids == null ? LongSet.of() : ids;
+      verdict = ids == null ? Verdict.UNDECIDED : Verdict.CONFORMING;
     }
 
     private void evaluateConstraints() {
       deadline.checkActive();
-      evaluation.shape.constraints.forEach(constraint -> constraint.evaluateValues(this));
+      if (verdict != Verdict.UNDECIDED) {
+        evaluation.shape.constraints.forEach(constraint -> constraint.evaluateValues(this));
+      }
+    }
+
+    /** The value of a node shape is the focus node itself. Other values may be new to the shape. */
+    private Scope getValueScope() {
+      return evaluation.shape.path == null ? evaluation.scope : Scope.ALL_VALUES;
     }
 
     Deadline getDeadline() {
@@ -204,11 +280,16 @@ final class ShapeEvaluator {
 
     /** Returns the values of {@code predicate} at the focus node. */
     LongSet findOtherValueIds(Node predicate) {
-      return findObjectIds(evaluation, predicate);
+      return collectIds(batch.findQuads(evaluation.nodeId, predicate, false, evaluation.graphId), false);
     }
 
     Collection<Key> findProperties(long valueId) {
-      return batch.findQuads(valueId, Node.ANY, false, evaluation.graphId);
+      Collection<Key> quads =
+          findQuadsInScope(ReadBatch.createPattern(model, valueId, Node.ANY, false, evaluation.graphId), getValueScope(), 0);
+      if (quads == null) {
+        verdict = Verdict.UNDECIDED;
+      }
+      return quads == null ? List.of() : quads;
     }
 
     boolean hasClass(long valueId, Node classNode) {
@@ -217,16 +298,16 @@ final class ShapeEvaluator {
 
     boolean conformsTo(long valueId, Shape shape) {
       deadline.checkActive();
-      return evaluateShape(shape, valueId, evaluation.graphId) == Verdict.CONFORMING;
+      return evaluateShape(shape, valueId, evaluation.graphId, Scope.ALL_VALUES) == Verdict.CONFORMING;
     }
 
     /** Reports the results of {@code propertyShape} at a value node as they are. */
     void includeResults(long valueId, Shape propertyShape) {
+      Evaluation nested = new Evaluation(propertyShape, valueId, evaluation.graphId, getValueScope());
       if (listing == null) {
-        verdict =
-            Comparators.max(verdict, evaluateShape(propertyShape, valueId, evaluation.graphId));
+        verdict = Comparators.max(verdict, evaluateShape(nested));
       } else {
-        listing.listResults(new Evaluation(propertyShape, valueId, evaluation.graphId));
+        listing.listResults(nested);
       }
     }
 

@@ -201,7 +201,7 @@ final class TransactionChecker implements ShapeChecker {
                   .mapToLong(Key::fourth)
                   .filter(id -> !data.nodesById.containsKey(id)),
               base));
-      Changes changes = new Changes(data.adds, data.retractions, terms, false);
+      Changes changes = new Changes(data.adds, data.retractions, terms, false, data);
       Map<Long, Boolean> emptinessByGraph = new HashMap<>();
       LongPredicate isGraphEmpty =
           graphId -> emptinessByGraph.computeIfAbsent(graphId, data::isGraphEmpty);

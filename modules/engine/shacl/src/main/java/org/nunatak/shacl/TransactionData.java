@@ -1,5 +1,6 @@
 package org.nunatak.shacl;
 
+import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
@@ -31,7 +32,7 @@ import org.nunatak.term.TermIds;
 /**
  * The statements of a snapshot after a transaction. Its new terms keep their placeholders as IDs.
  */
-final class TransactionData implements DataSource {
+final class TransactionData implements DataSource, SampleSource {
   private static final int BYTES_PER_CHANGE = 512;
   private static final int SMALL_TERM_COUNT = 1024;
   private static final int SMALL_TERM_BYTES = 64 << 10;
@@ -149,6 +150,19 @@ final class TransactionData implements DataSource {
       quads.removeIf(retractions::contains);
       quads.addAll(addsByPattern.get(pattern));
     });
+  }
+
+  @Override
+  public Map<Key, Sample> readSamples(Collection<Key> patterns, MemoryAccount memory) {
+    Map<Key, Set<Key>> quadsByPattern = new HashMap<>();
+    patterns.forEach(pattern -> quadsByPattern.put(pattern, new HashSet<>()));
+    Set<Key> incompletePatterns = base.readFirstMatches(quadsByPattern, memory);
+    Map<Key, Sample> samples = new HashMap<>();
+    quadsByPattern.forEach((pattern, quads) -> {
+      quads.removeIf(retractions::contains);
+      samples.put(pattern, new Sample(quads, addsByPattern.get(pattern), !incompletePatterns.contains(pattern)));
+    });
+    return samples;
   }
 
   @Override

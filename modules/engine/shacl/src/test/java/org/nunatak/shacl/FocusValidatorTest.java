@@ -1,5 +1,10 @@
 package org.nunatak.shacl;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.google.common.base.Strings;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -74,6 +79,91 @@ class FocusValidatorTest {
     assertThat(newViolationCount).isGreaterThan(SEED_COUNT);
   }
 
+  /**
+   * With samples of one statement, most nodes count as large. The result must also hold after a
+   * concurrent write outside the read set.
+   */
+  @Test
+  void findsTheNewViolationsFromSamples() {
+    int skippedCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Random random = new Random(seed);
+      MemoryData data = new MemoryData();
+      String shapes = generateCollectionShape(":S1", random) + generateCollectionShape(":S2", random);
+      ShapeModel model = data.createModel(shapes);
+      Shapes shapesGraph = JenaShapes.parseShapes(MemoryData.parseTriples(shapes));
+      data.quads.addAll(generateQuads(data, 40, random));
+      for (int step = 0; step < 15; step++) {
+        String description = "seed=%d step=%d %s".formatted(seed, step, shapes);
+        List<Key> adds = generateQuads(data, random.nextInt(4), random);
+        List<Key> retractions =
+            data.quads.stream().filter(quad -> random.nextInt(25) == 0 && !adds.contains(quad)).toList();
+        Set<Key> baseQuads = new LinkedHashSet<>(data.quads);
+        data.quads.addAll(adds);
+        retractions.forEach(data.quads::remove);
+        Set<Key> changedQuads = new LinkedHashSet<>(data.quads);
+
+        PatternSet readSet = new PatternSet(Integer.MAX_VALUE);
+        Set<FocusValidator.Focus> found =
+            validateChanges(model, data, data.createSamples(baseQuads, adds, 1), adds, retractions, readSet);
+
+        assertThat(found).as(description).isSubsetOf(validateFully(shapesGraph, data));
+        skippedCount += validateChanges(model, data, adds, retractions, new PatternSet(1)).size() - found.size();
+        List<Key> unread =
+            Stream.concat(generateQuads(data, 5, random).stream(), baseQuads.stream().filter(_ -> random.nextInt(4) == 0))
+                .filter(quad -> !readSet.coversPattern(quad.toArray(), 0))
+                .toList();
+        for (List<Key> concurrentChanges : List.of(List.<Key>of(), unread)) {
+          data.replaceQuads(baseQuads);
+          toggleQuads(data, concurrentChanges);
+          Set<FocusValidator.Focus> before = validateFully(shapesGraph, data);
+          data.quads.addAll(adds);
+          retractions.forEach(data.quads::remove);
+          assertThat(found).as(description).containsAll(Sets.difference(validateFully(shapesGraph, data), before));
+        }
+        data.replaceQuads(changedQuads);
+      }
+    }
+    assertThat(skippedCount).as("earlier violations in unaffected values").isGreaterThan(SEED_COUNT / 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          :set :member :new . :new a :Item .         |                              | 0
+          :set a :Set; :member :new . :new a :Item . |                              | 0
+          :set :member :new .                        |                              | 1
+          :set :other :new .                         |                              | 1
+                                                     | :set :member :item0 .        | 0
+                                                     | :item7 a :Item .             | 1
+                                                     | :Item rdfs:subClassOf :Top . | 0
+          :Set rdfs:subClassOf :Top .                |                              | 0
+          """)
+  void readsFewOfAThousandValues(@Nullable String added, @Nullable String retracted, int violationCount) {
+    MemoryData data = new MemoryData();
+    ShapeModel model =
+        data.createModel(
+            ":S sh:targetClass :Set; sh:targetSubjectsOf :member; sh:closed true; sh:ignoredProperties (rdf:type); sh:property [ sh:path :member; sh:class :Item; sh:minCount 1 ] .");
+    data.quads.addAll(data.parseQuads(":set a :Set . :Item rdfs:subClassOf :Top ."));
+    for (int index = 0; index < 1000; index++) {
+      data.quads.addAll(data.parseQuads(":set :member :item%1$d . :item%1$d a :Item .".formatted(index)));
+    }
+    Set<Key> baseQuads = new LinkedHashSet<>(data.quads);
+    List<Key> adds = data.parseQuads(Strings.nullToEmpty(added));
+    List<Key> retractions = data.parseQuads(Strings.nullToEmpty(retracted));
+    data.quads.addAll(adds);
+    retractions.forEach(data.quads::remove);
+    PatternSet readSet = new PatternSet(Integer.MAX_VALUE);
+
+    assertThat(validateChanges(model, data, data.createSamples(baseQuads, adds, 8), adds, retractions, readSet))
+        .hasSize(violationCount);
+
+    assertThat(data.readQuadCount).isLessThan(50);
+    assertThat(readSet.coversPattern(data.parseQuads(":set :member :concurrent .").getFirst().toArray(), 0)).isFalse();
+  }
+
   @Test
   void readsOnlyTheChangedEntityInOneRound() {
     MemoryData data = new MemoryData();
@@ -119,13 +209,23 @@ class FocusValidatorTest {
       List<Key> adds,
       List<Key> retractions,
       PatternSet readSet) {
+    return validateChanges(model, data, null, adds, retractions, readSet);
+  }
+
+  private static Set<FocusValidator.Focus> validateChanges(
+      ShapeModel model,
+      MemoryData data,
+      @Nullable SampleSource samples,
+      List<Key> adds,
+      List<Key> retractions,
+      PatternSet readSet) {
     Map<Long, Node> terms = new HashMap<>();
     Deadline deadline = Deadline.createUnlimited();
     adds.forEach(
         quad -> data.readTerms(Arrays.copyOf(quad.toArray(), 3), deadline.getMemory(), terms::put));
     List<FocusValidator.Focus> found = new ArrayList<>();
     try (MemoryAccount _ = deadline.getMemory();
-        FocusValidator validator = new FocusValidator(model, deadline)) {
+        FocusValidator validator = new FocusValidator(model, samples, deadline)) {
       adds.forEach(quad -> validator.addChange(quad, false));
       retractions.forEach(quad -> validator.addChange(quad, true));
       validator.validateNodes(data, terms, readSet, (focus, _) -> found.add(focus));
@@ -177,6 +277,22 @@ class FocusValidatorTest {
             "sh:targetObjectsOf PREDICATE")
         + " ; "
         + generateConstraint(random, 1 + random.nextInt(3))
+        + " .\n";
+  }
+
+  /** Most values satisfy these shapes, so that a change finds valid focus nodes with several. */
+  private static String generateCollectionShape(String name, Random random) {
+    return generateTargetedShape(name, random).replaceFirst("(?s) ; .*", " ; ")
+        + expandTemplate(
+            random,
+            2,
+            "sh:property [ sh:path PREDICATE ; RULE ]",
+            "sh:property [ sh:path PREDICATE ; sh:minCount 1 ; sh:or ( [ sh:class CLASS ] [ sh:class CLASS ] ) ]",
+            "sh:property [ sh:path [ sh:inversePath PREDICATE ] ; sh:not [ sh:class CLASS ] ]",
+            "sh:property [ sh:path PREDICATE ; sh:minCount 1 ], [ sh:path PREDICATE ; sh:nodeKind sh:IRI ]",
+            "sh:path PREDICATE ; sh:class CLASS",
+            "sh:closed true ; sh:ignoredProperties ( rdf:type PREDICATE PREDICATE PREDICATE )",
+            "RULE")
         + " .\n";
   }
 

@@ -1,5 +1,8 @@
 package org.nunatak.shacl;
 
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +32,7 @@ import org.nunatak.storage.key.Key;
 final class MemoryData implements DataSource {
   final Set<Key> quads = new LinkedHashSet<>();
   int roundCount;
+  int readQuadCount;
   private final List<Node> nodes = new ArrayList<>(List.of(Node.ANY));
 
   private final Map<Node, Long> idsByNode = new HashMap<>();
@@ -74,7 +78,7 @@ final class MemoryData implements DataSource {
     ShapeReport report = ShapeReport.createForWrite(GraphScope.ALL);
     Deadline deadline = Deadline.createUnlimited();
     try (MemoryAccount _ = deadline.getMemory();
-        FocusValidator validator = new FocusValidator(model, deadline)) {
+        FocusValidator validator = new FocusValidator(model, null, deadline)) {
       quads.forEach(quad -> validator.addChange(quad, false));
       validator.addTargetNodes(0);
       validator.validateNodes(
@@ -94,6 +98,27 @@ final class MemoryData implements DataSource {
     return data.validateQuads(model);
   }
 
+  void replaceQuads(Set<Key> newQuads) {
+    quads.clear();
+    quads.addAll(newQuads);
+  }
+
+  /** Returns samples of {@code rowLimit} of {@code baseQuads}, which have become {@link #quads}. */
+  SampleSource createSamples(Set<Key> baseQuads, List<Key> adds, int rowLimit) {
+    return (patterns, _) ->
+        Maps.toMap(
+            patterns,
+            pattern -> {
+              Predicate<Key> isMatch = quad -> DataSource.listPatterns(quad).contains(pattern);
+              List<Key> stored = baseQuads.stream().filter(isMatch).toList();
+              readQuadCount += Math.min(rowLimit, stored.size());
+              return new SampleSource.Sample(
+                  stored.stream().limit(rowLimit).filter(quads::contains).collect(Collectors.toSet()),
+                  adds.stream().filter(isMatch).toList(),
+                  stored.size() <= rowLimit);
+            });
+  }
+
   Graph copyGraph() {
     Graph graph = GraphMemFactory.createDefaultGraph();
     quads.forEach(quad ->
@@ -111,6 +136,7 @@ final class MemoryData implements DataSource {
       DataSource.listPatterns(quad)
           .forEach(pattern -> quadsByPattern.getOrDefault(pattern, new HashSet<>()).add(quad));
     }
+    quadsByPattern.values().forEach(matches -> readQuadCount += matches.size());
   }
 
   @Override

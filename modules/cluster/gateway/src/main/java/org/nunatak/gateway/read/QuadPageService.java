@@ -60,10 +60,11 @@ public final class QuadPageService implements QuadPages {
     Map<IndexOrder, StatementCursor> cursors = new EnumMap<>(IndexOrder.class);
     long[][] columns = new long[WIDTH][CURSOR_ROW_COUNT];
     for (Span span : spans) {
-      if (!page.remainingSpans.isEmpty()) {
+      if (page.isFull) {
         page.remainingSpans.add(span);
         continue;
       }
+      page.remainingSpanRowCount = query.spanRowLimit() == 0 ? Integer.MAX_VALUE : query.spanRowLimit();
       IndexOrder order = span.keyspace().getOrder();
       switch (query.source()) {
         case Stored _ ->
@@ -121,6 +122,7 @@ public final class QuadPageService implements QuadPages {
     }
     if (chunk.end().compareTo(span.getEnd()) < 0) {
       page.remainingSpans.add(Span.of(span.keyspace(), chunk.end(), span.getEnd()));
+      page.isFull = true;
     }
   }
 
@@ -128,6 +130,8 @@ public final class QuadPageService implements QuadPages {
     final LongArrayList adds = new LongArrayList();
     final LongArrayList retractions = new LongArrayList();
     final List<Span> remainingSpans = new ArrayList<>();
+    int remainingSpanRowCount;
+    boolean isFull;
     private final long[] graphIds;
     private final long[] quad = new long[WIDTH];
     private int remainingRowCount;
@@ -137,9 +141,10 @@ public final class QuadPageService implements QuadPages {
       this.graphIds = graphIds;
     }
 
-    /** Returns false, and ends the page before {@code key}, if it is full. */
+    /** Returns false, and ends the span before {@code key}, if it or the page is full. */
     boolean addRow(Span span, Key key, boolean isRetraction) {
-      if (remainingRowCount-- == 0 || adds.size() + retractions.size() == PAGE_QUAD_LIMIT * WIDTH) {
+      isFull = remainingRowCount-- == 0 || adds.size() + retractions.size() == PAGE_QUAD_LIMIT * WIDTH;
+      if (isFull || remainingSpanRowCount-- == 0) {
         remainingSpans.add(Span.of(span.keyspace(), key, span.getEnd()));
         return false;
       }

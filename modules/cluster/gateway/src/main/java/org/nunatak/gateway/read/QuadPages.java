@@ -1,5 +1,6 @@
 package org.nunatak.gateway.read;
 
+import org.nunatak.runtime.Since;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +25,14 @@ public interface QuadPages {
    *
    * @param graphIds in ascending order; empty for all graphs
    * @param isBulk whether the read is background work
+   * @param spanRowLimit unless 0, the rows after which a page may continue with the next span
    */
-  record Query(Source source, long[] graphIds, boolean isBulk) {}
+  record Query(
+      Source source, long[] graphIds, boolean isBulk, @Since(value = 6, ignorable = true) int spanRowLimit) {
+    public Query(Source source, long[] graphIds, boolean isBulk) {
+      this(source, graphIds, isBulk, 0);
+    }
+  }
 
   /**
    * One node's quads, as subject, predicate, object and graph, and the spans that it has not read.
