@@ -11,3 +11,7 @@ Independent testers (models) found these. Each test failed before its fix.
 | A directory load skipped `.bzip2` and `.gzip` files | Only the short extensions were listed | Added, with `.zstd`; also for `export --output` | `BulkLoadTest` |
 | 650 concurrent updates of one key deposed the leader | Each commit cost O(n²) | [Queues and chains](../update-chains.md) | `HotKeyTest` |
 | One insert beside a million values of a shape ended the node | All values were validated, in one read | [Samples and affected values](../shacl.md#which-values) | `FocusValidatorTest` |
+| A bucket with an Object Lock retention took no job | No upload had a checksum | `Content-MD5`, which older servers know too | `S3StoreTest` |
+| An expired token during an export's probe counted as a missing feature | Only the status was compared | The error codes of credentials and transfers are failures | The same |
+| By the sources: on CephFS the device scrub read nothing, and under musl it missed read errors | A fixed alignment, and the text of glibc | Both are covered. Neither system was run | `DeviceScrubTest` |
+| N-Triples refused `VERSION`, and reported triple terms and base directions as syntax errors | `LineParser` lacked the cases | Added | `LineParserTest` |

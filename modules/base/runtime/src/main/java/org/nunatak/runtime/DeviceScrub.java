@@ -1,5 +1,6 @@
 package org.nunatak.runtime;
 
+import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -22,8 +23,11 @@ import org.slf4j.LoggerFactory;
 final class DeviceScrub {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeviceScrub.class);
 
-  /** The size and alignment of a direct read, which must be a multiple of the block size. */
+  /** The bytes that are compared at once. */
   static final int CHUNK_BYTES = 1 << 20;
+
+  /** The texts of EIO in glibc and in musl. */
+  private static final Set<String> READ_ERROR_MESSAGES = Set.of("Input/output error", "I/O error");
 
   private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
 
@@ -31,7 +35,7 @@ final class DeviceScrub {
 
   static void scrubRange(Path path, long startOffset, long endOffset, SyncMonitor syncMonitor) {
     try (Arena arena = Arena.ofConfined()) {
-      ByteBuffer buffer = allocateChunk(arena);
+      ByteBuffer buffer = allocateBuffer(arena, path);
       scrubRange(
           path, startOffset, endOffset, syncMonitor, offset -> readChunk(path, offset, buffer));
     }
@@ -40,12 +44,19 @@ final class DeviceScrub {
   /** Returns once the device has answered a read of the start of {@code path}, if that exists. */
   static void readFirstChunk(Path path) {
     try (Arena arena = Arena.ofConfined()) {
-      var _ = readChunk(path, 0, allocateChunk(arena));
+      var _ = readChunk(path, 0, allocateBuffer(arena, path));
     }
   }
 
-  private static ByteBuffer allocateChunk(Arena arena) {
-    return arena.allocate(CHUNK_BYTES, CHUNK_BYTES).asByteBuffer();
+  /** The JDK aligns direct reads to the block size, which is 4 MiB on CephFS. */
+  private static ByteBuffer allocateBuffer(Arena arena, Path path) {
+    long byteCount = CHUNK_BYTES;
+    try {
+      byteCount = Math.max(byteCount, Long.highestOneBit(Files.getFileStore(path).getBlockSize()));
+    } catch (IOException _) {
+      // The read reports it.
+    }
+    return arena.allocate(byteCount, byteCount).asByteBuffer();
   }
 
   /** {@code deviceReader} is like {@link #readChunk}. */
@@ -91,14 +102,15 @@ final class DeviceScrub {
   }
 
   /** Returns the readable bytes of the chunk at {@code offset}, or empty without direct I/O. */
-  private static Optional<ByteBuffer> readChunk(Path path, long offset, ByteBuffer buffer) {
+  static Optional<ByteBuffer> readChunk(Path path, long offset, ByteBuffer buffer) {
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.READ, findDirectOption())) {
-      channel.read(buffer.clear(), offset);
-      return Optional.of(buffer.flip());
+      int index = (int) (offset % buffer.capacity());
+      channel.read(buffer.clear(), offset - index);
+      return Optional.of(buffer.slice(index, Math.clamp(buffer.position() - index, 0, CHUNK_BYTES)));
     } catch (IOException | ReflectiveOperationException | UnsupportedOperationException failure) {
       // Only the message tells EIO from EINVAL, by which a file system refuses direct I/O.
-      if ("Input/output error".equals(failure.getMessage())) {
+      if (READ_ERROR_MESSAGES.contains(String.valueOf(failure.getMessage()))) {
         return Optional.of(buffer.limit(0));
       }
       if (!(failure instanceof NoSuchFileException) && !HAS_WARNED.getAndSet(true)) {

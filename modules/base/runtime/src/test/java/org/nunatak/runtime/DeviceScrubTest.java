@@ -1,5 +1,6 @@
 package org.nunatak.runtime;
 
+import java.lang.foreign.Arena;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -87,5 +88,20 @@ class DeviceScrubTest {
 
   private boolean wasWritten() {
     return !IoOperation.run(() -> Files.getLastModifiedTime(path)).equals(INITIAL_TIME);
+  }
+
+  @Test
+  void readsAChunkWithinALargerBlock(@TempDir Path blockDirectory) throws IOException {
+    byte[] contents = new byte[BYTE_COUNT];
+    new Random(1).nextBytes(contents);
+    Path path = Files.write(blockDirectory.resolve("blocks"), contents);
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer buffer = arena.allocate(4 << 20, 4 << 20).asByteBuffer();
+      for (int offset = 0; offset < BYTE_COUNT; offset += DeviceScrub.CHUNK_BYTES) {
+        Optional<ByteBuffer> chunk = DeviceScrub.readChunk(path, offset, buffer);
+        assumeTrue(chunk.isPresent(), "the file system has no direct I/O");
+        assertThat(chunk).contains(ByteBuffer.wrap(contents, offset, Math.min(DeviceScrub.CHUNK_BYTES, BYTE_COUNT - offset)));
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.admin.storage;
 
+import software.amazon.awssdk.utils.Md5Utils;
 import com.google.common.primitives.Longs;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -47,6 +48,10 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
 
   /** Those of a feature that the server lacks, or that the bucket's policy denies. */
   private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 405, 501);
+
+  /** These have one of those statuses too, but say nothing about the feature. */
+  private static final Set<String> TRANSIENT_ERROR_CODES =
+      Set.of("BadDigest", "ExpiredToken", "IncompleteBody", "InvalidAccessKeyId", "InvalidToken", "RequestTimeout", "RequestTimeTooSkewed", "SignatureDoesNotMatch", "TokenRefreshRequired");
 
   private static final String OTHER_ENTITY_TAG = '"' + "0".repeat(32) + '"';
 
@@ -98,12 +103,18 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
       try {
         return probe.getAsBoolean();
       } catch (S3Exception response) {
-        if (!REFUSAL_STATUSES.contains(response.statusCode())) {
+        if (!isRefusal(response)) {
           throw response;
         }
         return false;
       }
     });
+  }
+
+  private static boolean isRefusal(S3Exception response) {
+    String errorCode = response.awsErrorDetails() == null ? null : response.awsErrorDetails().errorCode();
+    return REFUSAL_STATUSES.contains(response.statusCode())
+        && (errorCode == null || !TRANSIENT_ERROR_CODES.contains(errorCode));
   }
 
   @Override
@@ -267,12 +278,14 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   /** Returns nothing if {@code condition} fails. */
   private Optional<PutObjectResponse> putObject(
       String name, byte[] contents, Consumer<PutObjectRequest.Builder> condition) {
+    // A bucket with an Object Lock retention requires a checksum, and every server knows this one.
+    String checksum = Md5Utils.md5AsBase64(contents);
     Optional<PutObjectResponse> response =
         catchStatus(
             PRECONDITION_FAILED,
             () ->
                 client.putObject(
-                    request -> condition.accept(request.bucket(bucket).key(toKey(name))),
+                    request -> condition.accept(request.bucket(bucket).key(toKey(name)).contentMD5(checksum)),
                     RequestBody.fromBytes(contents)));
     if (response.isPresent() && response.get().eTag() == null && getSize(name) != contents.length) {
       throw createFailure("the write of %s returned no ETag, and was not stored".formatted(name));
@@ -285,8 +298,7 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
     try {
       copyObject(sourceName, name, "*");
     } catch (S3Exception response) {
-      int status = response.statusCode();
-      if (status != PRECONDITION_FAILED && !REFUSAL_STATUSES.contains(status)) {
+      if (response.statusCode() != PRECONDITION_FAILED && !isRefusal(response)) {
         throw response;
       }
       if (hasObject(name)) {

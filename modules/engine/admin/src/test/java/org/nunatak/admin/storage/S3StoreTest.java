@@ -147,6 +147,23 @@ class S3StoreTest {
   }
 
   @Test
+  void takesNoExpiredTokenForAMissingFeature() throws IOException {
+    String expiry = formatResponse(400, "<Error><Code>ExpiredToken</Code></Error>");
+    ObjectStore store =
+        startServer(request -> request.contains("If-Match") || request.contains("-copy") ? expiry : SUCCESS);
+    assertUnavailable(() -> store.probeDependentWrites("probe-"));
+    assertUnavailable(() -> store.probeCopies("probe-"));
+  }
+
+  @Test
+  void sendsTheChecksumThatObjectLockRequires() throws IOException {
+    ObjectStore store =
+        startServer(request ->
+            request.contains("Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==") ? SUCCESS : formatResponse(400, ""));
+    assertThat(store.createObject("a", new byte[0])).isTrue();
+  }
+
+  @Test
   void usesNoCopyIfTheServerIgnoresOrRefusesItsSource() throws IOException {
     for (int status : List.of(200, 501)) {
       ObjectStore store =

@@ -1,5 +1,7 @@
 package org.nunatak.load.parse;
 
+import org.nunatak.term.TermBytes;
+import java.nio.charset.StandardCharsets;
 import static java.util.Objects.requireNonNull;
 import static org.nunatak.load.parse.LineTermScanner.createMismatch;
 import static org.nunatak.load.parse.TextScanner.isLineEnd;
@@ -15,6 +17,7 @@ import org.nunatak.term.TermBatchBuilder;
 /** Parses N-Triples and N-Quads. */
 final class LineParser {
   private static final int CHUNK_BYTES = 128 << 10;
+  private static final byte[] VERSION = "VERSION".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   /** Parses the content of a line from {@code start}, and returns the index after its final dot. */
@@ -30,6 +33,7 @@ final class LineParser {
   private final byte[] defaultGraph;
   private final @Nullable InvalidLineHandler invalidLineHandler;
   private RowParser rowParser = this::parseStatement;
+  private boolean acceptsVersion = true;
   private long lineNumber = 1;
 
   LineParser(
@@ -44,6 +48,7 @@ final class LineParser {
 
   void setRowParser(RowParser rowParser) {
     this.rowParser = rowParser;
+    acceptsVersion = false;
   }
 
   LineTermScanner getScanner() {
@@ -115,7 +120,9 @@ final class LineParser {
   /** Returns the index of the line end. */
   private int parseLine(byte[] data, int start) throws LineSyntaxException {
     int index = scanner.findToken(data, start);
-    if (!isLineEnd(data[index]) && data[index] != '#') {
+    if (data[index] == 'V' && acceptsVersion && Arrays.equals(data, index, index + VERSION.length, VERSION, 0, VERSION.length)) {
+      index = scanner.findToken(data, skipVersion(data, index + VERSION.length));
+    } else if (!isLineEnd(data[index]) && data[index] != '#') {
       index = scanner.findToken(data, rowParser.parseRow(data, index));
     }
     if (data[index] == '#') {
@@ -125,6 +132,21 @@ final class LineParser {
       throw createMismatch(data, index, "the end of the line after '.'");
     }
     return index;
+  }
+
+  /** Skips the string of an RDF 1.2 directive, which is only a hint. */
+  private int skipVersion(byte[] data, int start) throws LineSyntaxException {
+    int index = scanner.findToken(data, start);
+    if (data[index] != '"') {
+      throw createMismatch(data, index, "a string after VERSION");
+    }
+    int termCount = terms.getCount();
+    int end = scanner.readLiteral(data, index);
+    if (terms.getData()[terms.getStart(termCount)] != TermBytes.STRING) {
+      throw new LineSyntaxException(index, "expected a string without a language or datatype after VERSION");
+    }
+    terms.truncate(termCount);
+    return end;
   }
 
   int parseStatement(byte[] data, int start) throws LineSyntaxException {

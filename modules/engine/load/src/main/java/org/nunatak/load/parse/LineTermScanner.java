@@ -148,6 +148,8 @@ final class LineTermScanner {
               index, "an IRI contains the character U+%04X".formatted(lastByte));
         }
         index = copyStart;
+      } else if (data[index] == '<' && index == start + 1 && data[start] == '<') {
+        throw new LineSyntaxException(start, StatementSink.TRIPLE_TERM_ERROR);
       } else {
         throw createMismatch(data, index, "'>' at the end of the IRI");
       }
@@ -251,7 +253,9 @@ final class LineTermScanner {
       while (isLetter(data[index]) || (subtagStart > atSignIndex + 1 && isDigit(data[index]))) {
         index++;
       }
-      if (index == subtagStart) {
+      if (index == subtagStart && index > atSignIndex + 1 && data[index] == '-') {
+        throw new LineSyntaxException(index - 1, StatementSink.DIRECTION_ERROR);
+      } else if (index == subtagStart) {
         throw createMismatch(data, index, "a letter in the language tag");
       }
     } while (data[index] == '-');

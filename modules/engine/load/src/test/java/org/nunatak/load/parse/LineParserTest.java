@@ -98,6 +98,28 @@ class LineParserTest {
     assertThat(quads).isEqualTo(parseWithJena(document));
   }
 
+  @Test
+  void skipsVersionDirectives() {
+    String text = "VERSION \"1.2\"\n<urn:a> <urn:p> \"1\" .\n VERSION\"1.1\" # again\n";
+    assertThat(parse(SOURCE, text.getBytes(StandardCharsets.UTF_8))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          <urn:r> <urn:q> <<( <urn:a> <urn:p> "1" )>> . | triple terms
+          << <urn:a> <urn:p> "1" >> <urn:q> "2" .       | triple terms
+          <urn:a> <urn:p> "x"@ar--rtl .                 | base directions
+          VERSION 1.2                                   | a string after VERSION
+          VERSION "1.2"@en                              | without a language
+          """)
+  void namesTheFeatureThatItRefuses(String line, String expectedReason) {
+    assertThatThrownBy(() -> parse(SOURCE, line.getBytes(StandardCharsets.UTF_8)))
+        .hasMessageContaining(expectedReason);
+  }
+
   @Property(tries = 200, seed = "3")
   void partsKeepEveryByteAndLineNumber(@ForAll long seed) {
     Random random = new Random(seed);
