@@ -15,3 +15,8 @@ Independent testers (models) found these. Each test failed before its fix.
 | An expired token during an export's probe counted as a missing feature | Only the status was compared | The error codes of credentials and transfers are failures | The same |
 | By the sources: on CephFS the device scrub read nothing, and under musl it missed read errors | A fixed alignment, and the text of glibc | Both are covered. Neither system was run | `DeviceScrubTest` |
 | N-Triples refused `VERSION`, and reported triple terms and base directions as syntax errors | `LineParser` lacked the cases | Added | `LineParserTest` |
+| A keyed write committed after its retry had got 403 | The 403 was no outcome | `KeyRefusals` logs it, under a quota. A fence against earlier attempts only would have kept the key usable, but an attempt that a proxy delays looks like a later one | `fixed/test_commit_after_keyed_403` |
+| A start accepted a foreign lexicon shard with a damaged block | Its digest could not be computed | The digest is computed from the stored sum after the checkpoint's position instead. Only if both sides are damaged does an only copy refuse to start; refusing at once would let one block stop a healthy node for good | `fixed/test_mixed_lexicon_with_damage` |
+| Verification missed a lost last manifest | The next backup reused its number, which left no gap | A receipt follows each manifest | `fixed/test_lost_manifest_of_named_snapshot` |
+| Without birth times and generations, a copy of a sole member could pass for the original | An equal inode number counted as proof | Such a directory counts as a copy | `SoleMemberFileTest` |
+| A late S3 write adds a file to the next export (open) | [No request can depend on the emptying](0.4.0/033-cancelled-export-writes-into-next.md#what-remains) on such storage | `_SUCCESS` now lists the export's files. Names with the job's ID do not help a reader of `*.nq.gz`, and let more late files through | The expected failures check the list |

@@ -72,6 +72,11 @@ def check_delayed_file(
     node.stop_process()
     shutil.rmtree(node.data_directory.parent)
 
+    listed_names = storage.objects["root/export/_SUCCESS"].decode().split()
+    listed_text = b"".join(
+        gzip.decompress(storage.objects[f"root/export/{name}"]) for name in listed_names
+    )
+    require_condition(listed_text.count(b"\n") == 1, f"_SUCCESS lists {listed_names}")
     files = [body for key, body in storage.objects.items() if key.endswith(".nq.gz")]
     line_count = sum(len(gzip.decompress(body).splitlines()) for body in files)
     assert line_count == 1, f"the finished export of 1 statement has {line_count}"

@@ -1,5 +1,6 @@
 package org.nunatak.server;
 
+import org.nunatak.server.http.KeyRefusals;
 import com.google.common.io.Closer;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -40,7 +41,6 @@ final class DataServices implements AutoCloseable {
   /** A body that is read whole must fit in the heap several times, beside everything else. */
   private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
 
-  private static final Duration KEY_LOOKUP_TIMEOUT = Duration.ofSeconds(10);
 
   /** The sorters and parser threads that all loads share. */
   private static final int LOAD_HEAP_PERCENT = 14;
@@ -139,8 +139,7 @@ final class DataServices implements AutoCloseable {
     routes.setKeyWatcher(
         () -> gateway.getLeaderTracker().getExpiredKeyPosition().orElse(Routes.NO_POSITION),
         gateway::watchKey);
-    routes.setUsedKeyLookup(
-        keyValue -> Futures.await(gateway.hasOutcome(keyValue, KEY_LOOKUP_TIMEOUT)));
+    routes.setKeyRefusals(new KeyRefusals(gateway));
     new SparqlRoutes(
             sparqlService,
             timeResolver,

@@ -39,4 +39,9 @@ public final class StoredLog {
           .toList();
     }
   }
+
+  /** Returns whether the log in {@code directory} shows that its file system has birth times. */
+  public static boolean hasBirthTimes(Disk directory) {
+    return directory.exists(SyncMark.FILE_NAME) && directory.getStamp(SyncMark.FILE_NAME).hasBirthTime();
+  }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.node;
 
+import org.nunatak.log.StoredLog;
 import java.util.List;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
@@ -32,6 +33,7 @@ public final class SoleMemberFile {
       updateFile(disk, true);
       disk.delete(CONFIRMATION_NAME);
       disk.syncDirectory();
+      return true;
     }
     return isOriginal(disk);
   }
@@ -50,7 +52,21 @@ public final class SoleMemberFile {
   }
 
   private static boolean isOriginal(Disk disk) {
-    return listNames(disk).stream().anyMatch(name -> name.equals(formatName(disk.getStamp(name))));
+    return listNames(disk).stream()
+        .anyMatch(name -> {
+          FileStamp stamp = disk.getStamp(name);
+          // Otherwise a copy may have the inode number of the deleted original.
+          return name.equals(formatName(stamp))
+              && (stamp.generation() != 0 || stamp.hasBirthTime() || hasLogBirthTimes(disk));
+        });
+  }
+
+  /** Only a file that was written after its creation, like those of a log, can show that. */
+  private static boolean hasLogBirthTimes(Disk disk) {
+    return NodeIdentity.listStoreDirectories(disk).stream()
+        .map(disk::openDirectory)
+        .filter(store -> store.exists(ClusterNode.LOG_DIRECTORY_NAME))
+        .anyMatch(store -> StoredLog.hasBirthTimes(store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME)));
   }
 
   private static List<String> listNames(Disk disk) {

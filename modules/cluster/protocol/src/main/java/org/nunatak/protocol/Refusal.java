@@ -1,5 +1,6 @@
 package org.nunatak.protocol;
 
+import org.nunatak.runtime.Since;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -8,7 +9,9 @@ import org.nunatak.runtime.StoreException;
 public enum Refusal {
   INVALID_INPUT(StoreException.Code.INVALID_INPUT),
   LIMIT_EXCEEDED(StoreException.Code.LIMIT_EXCEEDED),
-  SNAPSHOT_COLLECTED(StoreException.Code.SNAPSHOT_COLLECTED);
+  SNAPSHOT_COLLECTED(StoreException.Code.SNAPSHOT_COLLECTED),
+  @Since(6)
+  FORBIDDEN(StoreException.Code.FORBIDDEN);
 
   public final StoreException.Code code;
 

@@ -85,6 +85,18 @@ record SavedCheckpoint(
             .count();
   }
 
+  /** Returns the number of shards whose damage prevents the comparison with a saved sum. */
+  long countUncheckedShards(Lexicon lexicon) {
+    return termCounts == null || hashSums == null
+        ? 0
+        : IntStream.range(0, TermIds.SHARD_COUNT)
+            .filter(shard ->
+                hashSums[shard] != NO_HASH
+                    && lexicon.getTermCount(shard) > termCounts[shard]
+                    && computeHashSum(lexicon, shard, termCounts[shard]) == NO_HASH)
+            .count();
+  }
+
   private static long[] computeHashSums(Lexicon lexicon, long[] termCounts) {
     return IntStream.range(0, TermIds.SHARD_COUNT)
         .mapToLong(shard -> computeHashSum(lexicon, shard, termCounts[shard]))

@@ -1,5 +1,6 @@
 package org.nunatak.lexicon;
 
+import org.nunatak.runtime.CorruptDataException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 
@@ -36,8 +37,14 @@ final class PrefixHashSums {
       return sumSteps(run, Math.ceilDiv(termCount, STEP_TERM_COUNT), buffers);
     }
     int stepCount = termCount / STEP_TERM_COUNT;
-    return sumSteps(run, stepCount, buffers)
-        + run.hashTerms(stepCount * STEP_TERM_COUNT, termCount, buffers);
+    int stepStart = stepCount * STEP_TERM_COUNT;
+    try {
+      return sumSteps(run, stepCount, buffers) + run.hashTerms(stepStart, termCount, buffers);
+    } catch (CorruptDataException _) {
+      // The rest of the step determines the sum too.
+      int stepEnd = Math.min(stepStart + STEP_TERM_COUNT, run.getTermCount());
+      return sumSteps(run, stepCount + 1, buffers) - run.hashTerms(termCount, stepEnd, buffers);
+    }
   }
 
   private synchronized long sumSteps(TermRun run, int stepCount, ReadBuffers buffers) {

@@ -569,17 +569,17 @@ public final class HttpDispatcher {
                     request,
                     route,
                     exchange,
-                    selectKeyedFailure(keyValue, toHttpException(failure, exchange)))));
+                    selectKeyedFailure(keyValue, exchange, toHttpException(failure, exchange)))));
   }
 
   /**
-   * Returns {@code refusal} only if {@code keyValue} is unused, since a client takes a 403 to mean
+   * Returns {@code refusal} only if it is the outcome of {@code keyValue}, since a client takes a 403 to mean
    * that its write has no effect. The 504 reveals no outcome to a user who has lost access. Blocks.
    */
-  private HttpException selectKeyedFailure(String keyValue, HttpException refusal) {
+  private HttpException selectKeyedFailure(String keyValue, HttpExchange exchange, HttpException refusal) {
     String reason = "an earlier request with this Idempotency-Key may have committed";
     try {
-      if (!requireNonNull(routes).isKeyUsed(keyValue)) {
+      if (requireNonNull(routes).tryRefuseKey(keyValue, exchange, String.valueOf(refusal.getMessage()))) {
         return refusal;
       }
     } catch (StoreException failure) {

@@ -49,7 +49,7 @@ public final class Routes {
   private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
   private LongSupplier expiredKeySource = () -> NO_POSITION;
   private BiFunction<String, Long, Cancellable> keyWatcher = (_, _) -> () -> {};
-  private Predicate<String> usedKeyLookup = _ -> false;
+  private @Nullable KeyRefusals keyRefusals;
   private LongPredicate requestDigestLookup = _ -> false;
 
   /**
@@ -127,13 +127,13 @@ public final class Routes {
     return keyWatcher.apply(keyValue, expiredKeyPosition);
   }
 
-  /** Sets the function that finds whether an idempotency key has an outcome. It may block. */
-  public void setUsedKeyLookup(Predicate<String> lookup) {
-    usedKeyLookup = lookup;
+  public void setKeyRefusals(KeyRefusals refusals) {
+    keyRefusals = refusals;
   }
 
-  boolean isKeyUsed(String keyValue) {
-    return usedKeyLookup.test(keyValue);
+  /** See {@link KeyRefusals#tryRefuseKey}. Routes without a gateway take no writes. */
+  boolean tryRefuseKey(String keyValue, HttpExchange exchange, String message) {
+    return keyRefusals == null || keyRefusals.tryRefuseKey(keyValue, exchange, message);
   }
 
   /** Replaces the 404 for a path without a route. */

@@ -35,6 +35,25 @@ record BackupChain(ObjectStore store) {
         .orElse(0);
   }
 
+  /** Records that the manifest of backup {@code number} is stored, so that its loss leaves a trace. */
+  void storeReceipt(int number) {
+    store.createObject(getReceiptName(number), new byte[0]);
+  }
+
+  /** Fails if a later backup than {@code backupCount}, the listed number, has lost its manifest. */
+  void checkLastManifest(int backupCount) {
+    int number = backupCount + 1;
+    if (store.hasObject(getReceiptName(number)) && !store.hasObject(getManifestName(number))) {
+      throw new CorruptDataException(
+          "%s has lost %s; put it back, or give up that backup by deleting %d/"
+              .formatted(store, getManifestName(number), number));
+    }
+  }
+
+  private static String getReceiptName(int number) {
+    return number + "/receipt";
+  }
+
   /** Returns null for number 0, and for a backup of a {@link LegacyChain}. */
   @Nullable Manifest findManifest(int number) {
     if (number == 0) {

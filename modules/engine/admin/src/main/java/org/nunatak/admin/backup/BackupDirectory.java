@@ -80,6 +80,7 @@ public final class BackupDirectory {
         throw new IOException("another backup is writing to " + path);
       }
       int number = getBackupCount() + 1;
+      chain.checkLastManifest(number - 1);
       try (CountingInputStream input =
           new CountingInputStream(source.openBackup(encodeBase(number - 1)))) {
         StreamedStore.readObjects(
@@ -100,7 +101,9 @@ public final class BackupDirectory {
               byteCountListener.accept(input.getCount());
             });
       }
-      return readSummary(number);
+      BackupSummary summary = readSummary(number);
+      chain.storeReceipt(number);
+      return summary;
     }
   }
 

@@ -124,6 +124,7 @@ final class BackupJobs {
               planName,
               () -> writer.planBackup(store, job.getId(), selector, job.getState().start()));
       Manifest manifest = runPlan(job, shared, store, plan);
+      new BackupChain(store).storeReceipt(plan.number());
       if (manifest.jobId() == job.getId()) {
         return createResult(plan, manifest);
       }

@@ -77,6 +77,7 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
                 .formatted(archiveId));
       }
     }
+    chain.checkLastManifest(baseNumber);
     if (base != null) {
       checkHistory(base.clusterId(), base.getTermDigests());
     }

@@ -1,5 +1,7 @@
 package org.nunatak.admin.backup;
 
+import java.util.stream.Collectors;
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -148,7 +150,7 @@ final class ExportJobs {
         throw graphs.createEmptyGraphError(index, "");
       }
     }
-    checkFileNames(store, results);
+    byte[] fileList = checkFileNames(store, results).getBytes(StandardCharsets.US_ASCII);
     JobResult result =
         new JobResult(
             0,
@@ -158,9 +160,9 @@ final class ExportJobs {
     boolean usesCopy = plan.usesDependentWrites() || store.probeCopies(PROBE_PREFIX);
     job.beginCompletion(result);
     if (usesCopy) {
-      store.createThroughCopy(SUCCESS_NAME, JOB_DIRECTORY + job.getId() + ".end", new byte[0]);
+      store.createThroughCopy(SUCCESS_NAME, JOB_DIRECTORY + job.getId() + ".end", fileList);
     } else {
-      store.createObject(SUCCESS_NAME, new byte[0]);
+      store.createObject(SUCCESS_NAME, fileList);
     }
     return result;
   }
@@ -189,10 +191,11 @@ final class ExportJobs {
         StoreException.Code.INVALID_INPUT, store + " is not empty; export to a new location");
   }
 
-  /** Fails unless the location has exactly the files of {@code results}. */
-  private static void checkFileNames(ObjectStore store, List<Result> results) {
+  /** Returns the names of the files of {@code results}, one per line. Fails if there are others. */
+  private static String checkFileNames(ObjectStore store, List<Result> results) {
     Set<String> names = new TreeSet<>(store.listNames(""));
     names.removeIf(name -> !name.endsWith(ExportFiles.EXTENSION));
+    String fileList = names.stream().map(name -> name + "\n").collect(Collectors.joining());
     for (int taskNumber = 0; taskNumber < results.size(); taskNumber++) {
       Result result = results.get(taskNumber);
       boolean hasCount = result.fileCount() > 0 || result.byteCount() == 0;
@@ -211,6 +214,7 @@ final class ExportJobs {
     if (!names.isEmpty()) {
       throw ExportFiles.createForeignFileError(store, names.iterator().next());
     }
+    return fileList;
   }
 
   /** Selects requests that fail after the location was emptied, if the storage has such. */

@@ -16,11 +16,13 @@ record LocationVerifier(ObjectStore store) {
     ArchiveReader archive = new ArchiveReader(store);
     archive.checkComplete();
     ArchiveReceipt.verifyEnds(store);
+    BackupChain chain = new BackupChain(store);
+    chain.checkLastManifest(chain.getBackupCount());
     if (!archive.listIds().isEmpty()) {
       var _ = archive.planLatest(store.toString());
     }
     return Stream.concat(
-            new BackupChain(store).listIndexNames().stream(),
+chain.listIndexNames().stream(),
             archive.listIds().stream().map(ArchiveRecord.Id::getObjectName))
         .toList();
   }

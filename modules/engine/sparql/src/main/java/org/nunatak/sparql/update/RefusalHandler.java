@@ -27,7 +27,7 @@ record RefusalHandler(Gateway gateway, RequestOptions options) {
    */
   CompletableFuture<Long> handleUpdateFailure(
       StoreException failure, @Nullable IdempotencyKey key, boolean isParsed) {
-    if (key == null || Refusal.findByCode(failure.getCode()) == null) {
+    if (key == null || !isLogged(failure)) {
       return CompletableFuture.failedFuture(failure);
     }
     CompletableFuture<Submission.Committed> commit =
@@ -47,7 +47,7 @@ record RefusalHandler(Gateway gateway, RequestOptions options) {
       String keyValue = options.idempotencyKey();
       if (keyValue == null
           || failure.getCode() == StoreException.Code.INVALID_INPUT
-          || Refusal.findByCode(failure.getCode()) == null) {
+          || !isLogged(failure)) {
         throw failure;
       }
       throw refuseWrite(keyValue, findKey(documents, digest, failure), failure);
@@ -80,6 +80,12 @@ record RefusalHandler(Gateway gateway, RequestOptions options) {
             + (key == null
                 ? ", on a node that accepts its size. This one failed: " + failure.getMessage()
                 : ""));
+  }
+
+  /** A lack of rights is logged under a quota, by the layer that checks them for all routes. */
+  private static boolean isLogged(StoreException failure) {
+    return failure.getCode() != StoreException.Code.FORBIDDEN
+        && Refusal.findByCode(failure.getCode()) != null;
   }
 
   /** Returns null if the rest of a body that exceeds a limit would have to be read. */

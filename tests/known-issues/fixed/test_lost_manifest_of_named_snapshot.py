@@ -1,4 +1,4 @@
-"""Verification misses the loss of the last manifest if only earlier archived points need it."""
+"""Verification reports the loss of the last manifest, which only earlier archived points need."""
 
 import shutil
 

@@ -1,4 +1,4 @@
-"""A start accepts a lexicon shard of another generation if its digest needs a damaged block.
+"""A start refuses a lexicon shard of another generation, although one block of it is damaged.
 
 The checkpoint ends inside a segment, so the digest must read terms. The two generations differ
 only in the IDs of two terms of one shard, and the damaged block holds neither of them.

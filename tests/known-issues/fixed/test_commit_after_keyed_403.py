@@ -1,4 +1,4 @@
-"""The first attempt of a keyed write commits after its retry, without the group, got 403."""
+"""The first attempt of a keyed write cannot commit after its retry got 403."""
 
 import http.client
 import os
