@@ -61,7 +61,15 @@ A sample is not part of the read set. Only the statements that prove a count or 
 A changed subclass link starts a walk only if its superclass reaches a class that a shape names. Loads do neither, because a page of theirs lacks the other changes.
 `FocusValidatorTest` uses samples of one row, and also requires the result to hold after random changes outside the read set.
 
-MEASUREMENTS
+Eight clients added members to a collection of a million, on three processes of 2 GB and a busy machine. Three alternating runs after a warm-up:
+
+| | Without shapes | With `sh:class` and `sh:minCount` |
+|---|---|---|
+| Commits/s | 2,284; 2,461; 2,426 | 2,053; 2,525; 1,833 |
+| p50 | 3.2; 3.0; 2.9 ms | 3.5; 3.0; 3.9 ms |
+
+Retracting the superclass of the members' class took 12 ms, and the refusal of one member's retracted type 11 ms.
+With an `sh:maxCount` beside `sh:class`, all values are still validated: that insert got 413 after 75 s. Splitting a shape's constraints into separable and joint ones would leave it one scan.
 
 ## Races
 

@@ -20,3 +20,6 @@ Independent testers (models) found these. Each test failed before its fix.
 | Verification missed a lost last manifest | The next backup reused its number, which left no gap | A receipt follows each manifest | `fixed/test_lost_manifest_of_named_snapshot` |
 | Without birth times and generations, a copy of a sole member could pass for the original | An equal inode number counted as proof | Such a directory counts as a copy | `SoleMemberFileTest` |
 | A late S3 write adds a file to the next export (open) | [No request can depend on the emptying](0.4.0/033-cancelled-export-writes-into-next.md#what-remains) on such storage | `_SUCCESS` now lists the export's files. Names with the job's ID do not help a reader of `*.nq.gz`, and let more late files through | The expected failures check the list |
+| The web page said "once" after an expired key, and "Last run: committed" for another cluster | It compared neither the age nor the cluster | It does now | `WebPageUpdateTest` |
+| The next user of a browser saw the previous one's saved text | Only a sign-out deleted it | Each value names its owner. Deleting it at a change of user would lose it whenever a restarted browser opens the page anonymously | `WebPageUserTest` |
+| Links to a collected snapshot failed for good; the dashboard jumped, cut the text of requests, and blamed the node for the connection limit of the browser |  | The current statements with a note; reserved space, an expandable text, and a message that names the limit | `WebPageUpdateTest` for the first |

@@ -125,6 +125,51 @@ class WebPageUpdateTest extends BrowserTestBase {
   }
 
   @Test
+  void claimsNoSingleCommitAfterTheKeyHasExpired() throws Exception {
+    browser.executeScript(
+        "const send = fetch; window.fetch = async () => { window.fetch = send; throw new TypeError(); }");
+    runText(ADD_ENTRY);
+    awaitText("#request-error", "may or may not");
+    browser.executeScript("const now = Date.now; Date.now = () => now() + 3_600_000");
+
+    clickElement("#run");
+    findQuestion("has expired").accept();
+
+    awaitText("#request-status", "The earlier run may also have been committed");
+  }
+
+  @Test
+  void showsNoOutcomeOfAnotherCluster() throws Exception {
+    runText(ADD_ENTRY);
+    awaitText("#request-status", "Update committed");
+    browser.executeScript(
+        """
+        const key = Object.keys(localStorage).find((each) => each.startsWith("nunatak.update."));
+        localStorage[key] = JSON.stringify({ ...JSON.parse(localStorage[key]), clusterId: "1" });\
+        """);
+
+    browser.navigate().refresh();
+
+    awaitText("#editor", "urn:entry");
+    assertThat(readText("#request-status")).isEmpty();
+  }
+
+  @Test
+  void aLinkToACollectedSnapshotShowsTheCurrentStatements() throws Exception {
+    client.sendUpdate("INSERT DATA { <urn:x> <urn:status> 'current' }");
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.fetch = async (path, options) =>
+          path.includes("snapshot=") ? new Response("collected", { status: 410 }) : send(path, options);
+        location.hash = "resource=urn:x&snapshot=1";\
+        """);
+
+    awaitText("#resource-subject", "current");
+    assertThat(readText("#resource-view")).contains("no longer kept").doesNotContain("Try again");
+  }
+
+  @Test
   void aLinkKeepsTheSnapshotOfItsResult() throws Exception {
     client.sendUpdate("INSERT DATA { <urn:x> <urn:status> 'old' }");
     runText("SELECT ?s { ?s ?p ?o }");

@@ -81,6 +81,43 @@ class WebPageUserTest extends BrowserTestBase {
     }
   }
 
+  @Test
+  void savedTextIsShownOnlyToItsUser() throws Exception {
+    CLUSTER.addUser("bea", Role.READ);
+    browser.get(CLUSTER.createClient(0, "admin").url());
+    signIn("admin");
+    runText("SELECT ('confidential' AS ?text) {}");
+    awaitText("#results", "confidential");
+
+    replaceCredentials("bea");
+    awaitText("#editor", "SELECT");
+    assertThat(browser.getPageSource()).doesNotContain("confidential");
+
+    replaceCredentials("admin");
+    awaitText("#editor", "confidential");
+  }
+
+  /** Does what the browser's prompt does after a 401, without a sign-out. */
+  private void replaceCredentials(String userName) throws Exception {
+    browser.executeAsyncScript(
+        """
+        const [user, token, finish] = arguments;
+        const send = (method, path, name, password) => new Promise((resolve) => {
+          const request = new XMLHttpRequest();
+          request.open(method, path, true, name, password);
+          request.onloadend = resolve;
+          request.send();
+        });
+        send("POST", "sign-out", "(anonymous)", "none")
+          .then(() => send("GET", "session?sign-in=true", user, token))
+          .then(() => finish());\
+        """,
+        userName,
+        CLUSTER.readToken(userName));
+    browser.navigate().refresh();
+    awaitText("#user", "Signed in as " + userName);
+  }
+
   private void signOut() throws Exception {
     awaitText("#sign-out", "Sign out");
     clickElement("#sign-out");

@@ -30,6 +30,7 @@ public record SessionRoutes(
    * @param canSignOut false for a bearer token, which a proxy adds and the browser does not hold
    */
   record Session(
+      String clusterId,
       String user,
       String role,
       boolean anonymous,
@@ -57,6 +58,7 @@ public record SessionRoutes(
     exchange.setHeader("Cache-Control", "no-store");
     exchange.sendJson(
         new Session(
+            Long.toHexString(gateway.getClusterId()),
             principal.name(),
             principal.role().toString(),
             principal.isAnonymous(),

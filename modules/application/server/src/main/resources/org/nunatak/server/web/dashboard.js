@@ -11,6 +11,8 @@ import { createAlert, fillTable, formatCount, formatSize, sumField, UNKNOWN } fr
 /** A node without a leader answers after 4 seconds. */
 const STATUS_TIMEOUT_MILLIS = 6000;
 
+const TIMEOUT_MESSAGE = "this node does not answer, or running queries occupy the six connections that the browser opens to it.";
+
 /** Counting scans the store, so it is not part of every refresh. */
 const COUNT_INTERVAL_MILLIS = 10_000;
 
@@ -33,13 +35,13 @@ function showFigures(figures) {
   );
 }
 
-/** A count from an earlier refresh names its snapshot. */
+/** A count from an earlier refresh names its snapshot. The space for that stays, or the figures would wrap anew. */
 function formatStatements(status) {
   const { statements, snapshot } = lastCount;
   if (!status.leader || !statements) return UNKNOWN;
   const count = `${statements.exact ? "" : "about "}${formatCount(statements.count)}`;
-  if (snapshot === status.snapshot) return count;
-  return createElement("span", {}, count, createElement("small", {}, ` at snapshot ${snapshot}`));
+  const attributes = snapshot === status.snapshot ? { class: "invisible" } : {};
+  return createElement("span", {}, count, createElement("small", attributes, ` at snapshot ${snapshot}`));
 }
 
 /** Sizes and the snapshot come from the leader. */
@@ -104,7 +106,7 @@ export async function refreshDashboard() {
     if (hasRole("admin") && status.leader) await refreshJobs(AbortSignal.timeout(STATUS_TIMEOUT_MILLIS));
   } catch (error) {
     showFigures({ State: createAlert("Unknown") });
-    showError(`Cannot read the status: ${error.name === "TimeoutError" ? "this node does not answer." : error.message}`);
+    showError(`Cannot read the status: ${error.name === "TimeoutError" ? TIMEOUT_MESSAGE : error.message}`);
     view.classList.add("stale");
     if (error.status === 401) showSignedOut();
   } finally {

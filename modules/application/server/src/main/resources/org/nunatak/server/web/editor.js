@@ -198,10 +198,9 @@ async function runRequest() {
   const outcome = await (isUpdate ? runUpdate(text, signal, previous?.unknownUpdate) : sendQuery(text, signal));
   outcomes.set(tab, { ...outcome, request });
   showOutcome();
-  if (outcome.error) return;
-  refreshStoreHint();
-  // The browser may have asked for other credentials.
-  refreshSession();
+  if (!outcome.error) refreshStoreHint();
+  // The browser may have asked for other credentials. After a dismissed prompt it would ask again.
+  if (!outcome.error || (outcome.httpStatus && outcome.httpStatus !== 401)) refreshSession();
 }
 
 function stopRequests() {

@@ -1,5 +1,6 @@
 import { refreshDashboard } from "./dashboard.js";
 import { showEditor } from "./editor.js";
+import { removeOldUpdates } from "./pending-updates.js";
 import { showResource, stopResourceRequests } from "./resource.js";
 import { needsCredentials, onSignIn, refreshSession } from "./session.js";
 import { fetchSnapshots, refreshSnapshots } from "./snapshots.js";
@@ -49,6 +50,7 @@ history.scrollRestoration = "manual";
 addEventListener("click", savePosition);
 onSignIn(showView);
 await refreshSession();
+removeOldUpdates();
 addEventListener("hashchange", showView);
 showView();
 setInterval(() => {

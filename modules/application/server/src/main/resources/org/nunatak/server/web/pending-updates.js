@@ -1,7 +1,8 @@
 // The last run of each update: its idempotency key, and its outcome once that is known. Runs are stored by
 // the update's text, so the page finds them after a reload, in another tab or window, and after formatting.
 import { splitTokens } from "./formatting.js";
-import { listKeys, readValue, removeValue, writeValue } from "./storage.js";
+import { getSession } from "./session.js";
+import { belongsToOtherUser, getStorageOwner, listKeys, readValue, removeValue, writeValue } from "./storage.js";
 
 const KEY_PREFIX = "nunatak.update.";
 const FINISHED_UPDATE_LIFETIME_MILLIS = 24 * 3600 * 1000;
@@ -11,13 +12,15 @@ function getStorageKey(text) {
   const tokens = splitTokens(text).filter((token) => !/^[\s#]/.test(token)).join(" ");
   let hash = 0x811c9dc5;
   for (let index = 0; index < tokens.length; index++) hash = Math.imul(hash ^ tokens.charCodeAt(index), 0x01000193);
-  return `${KEY_PREFIX}${tokens.length}.${hash >>> 0}`;
+  const key = `${KEY_PREFIX}${tokens.length}.${hash >>> 0}`;
+  const ownKey = `${key}.${getStorageOwner()}`;
+  return belongsToOtherUser(key) || readValue(ownKey) ? ownKey : key;
 }
 
 /** `crypto.randomUUID` would need HTTPS. */
 export function createPendingUpdate(text) {
   const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  return { storageKey: getStorageKey(text), idempotencyKey, startMillis: Date.now() };
+  return { storageKey: getStorageKey(text), idempotencyKey, startMillis: Date.now(), clusterId: getSession().clusterId };
 }
 
 /**
@@ -26,7 +29,18 @@ export function createPendingUpdate(text) {
  */
 export function findEarlierUpdate(text, tabUpdate) {
   const storageKey = getStorageKey(text);
-  return tabUpdate?.storageKey === storageKey ? tabUpdate : readValue(storageKey);
+  const update = tabUpdate?.storageKey === storageKey ? tabUpdate : readValue(storageKey);
+  // An unknown run still counts, because a recovery continues the data under another ID.
+  return update?.outcome && isOfOtherCluster(update) ? undefined : update;
+}
+
+function isOfOtherCluster({ clusterId }) {
+  return Boolean(clusterId && getSession().clusterId) && clusterId !== getSession().clusterId;
+}
+
+/** Returns whether the cluster may no longer know the key of `update`. */
+export function mayHaveExpired(update) {
+  return Date.now() - update.startMillis >= getSession().keyLifetimeMillis || isOfOtherCluster(update);
 }
 
 /** Returns whether the key will survive a reload. */
@@ -36,13 +50,16 @@ export function savePendingUpdate(update) {
 
 /** Keeps `outcome`, a sentence, for the windows that have not shown it. */
 export function saveFinishedUpdate(update, outcome) {
-  writeValue(update.storageKey, { ...update, outcome, endMillis: Date.now() });
+  writeValue(update.storageKey, { ...update, outcome, endMillis: Date.now(), clusterId: getSession().clusterId });
 }
 
 export function removePendingUpdate(update) {
   if (readValue(update.storageKey)?.idempotencyKey === update.idempotencyKey) removeValue(update.storageKey);
 }
 
-for (const key of listKeys(KEY_PREFIX)) {
-  if (Date.now() - readValue(key)?.endMillis > FINISHED_UPDATE_LIFETIME_MILLIS) removeValue(key);
+/** Requires the session, which names the owner of the stored runs. */
+export function removeOldUpdates() {
+  for (const key of listKeys(KEY_PREFIX)) {
+    if (Date.now() - readValue(key)?.endMillis > FINISHED_UPDATE_LIFETIME_MILLIS) removeValue(key);
+  }
 }

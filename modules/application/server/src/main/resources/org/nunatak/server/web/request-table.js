@@ -41,6 +41,11 @@ async function cancelRequest(request, row, event) {
   }
 }
 
+function createText({ text, operation }) {
+  const code = createElement("code", {}, text || operation);
+  return text ? createElement("details", {}, createElement("summary", {}, code), createElement("pre", {}, text)) : code;
+}
+
 function addRow(request) {
   const row = {
     button: createElement("button", { type: "button" }, "Cancel"),
@@ -59,7 +64,7 @@ function addRow(request) {
     createElement("td", {}, request.node),
     createElement("td", {}, request.user),
     row.elapsed,
-    createElement("td", {}, createElement("code", { title: request.text }, request.text || request.operation)),
+    createElement("td", {}, createText(request)),
   );
   table.append(row.element);
   rowsById.set(request.id, row);

@@ -72,7 +72,10 @@ function showStatements(view, position) {
   };
   return showSection(position, signal, async () => {
     const parameters = { term: resource, position, limit, snapshot, language: navigator.language };
-    const { label, statements, truncated } = await fetchJson("resource", parameters, signal);
+    const { label, statements, truncated } = await fetchJson("resource", parameters, signal).catch((error) => {
+      if (error.status === 410 && snapshot && !signal.aborted) showCurrentResource(view);
+      throw error;
+    });
     if (label) showTitle(label);
     if (statements.length === 0 && ["predicate", "graph"].includes(position)) return [];
     const table = createStatementTable(statements, snapshot);
@@ -109,8 +112,14 @@ export function stopResourceRequests() {
   controller?.abort();
 }
 
+function showCurrentResource({ resource, snapshot }) {
+  stopResourceRequests();
+  history.replaceState(history.state, "", createResourceAddress(resource, ""));
+  showResource(`Snapshot ${snapshot} is no longer kept. These are the current statements.`);
+}
+
 /** Shows the resource of the page's address. The promise resolves when all sections are filled. */
-export async function showResource() {
+export async function showResource(note = "") {
   const address = new URLSearchParams(location.hash.slice(1));
   const resource = (termField.value = address.get("resource"));
   const snapshot = (snapshotField.value = address.get("snapshot") ?? "");
@@ -121,7 +130,7 @@ export async function showResource() {
   }
   showTitle(resource);
   document.querySelector("#resource-title").focus({ preventScroll: true });
-  showMessage("#resource-snapshot-note", snapshot && `At snapshot ${snapshot}. Clear the Snapshot field for the current data.`);
+  showMessage("#resource-snapshot-note", snapshot ? `At snapshot ${snapshot}. Clear the Snapshot field for the current data.` : note);
   const webLink = WEB_ADDRESS.test(resource) && createElement("a", { href: resource, target: "_blank", rel: "noreferrer" }, "Open on the web");
   document.querySelector("#resource-web-link").replaceChildren(webLink || "");
   for (const section of document.querySelectorAll("#resource-content section")) {

@@ -1,5 +1,5 @@
 import { fetchJson, onFirstClick, showMessage } from "./elements.js";
-import { announceSignOut, onSignOut } from "./storage.js";
+import { announceSignOut, onSignOut, setStorageOwner } from "./storage.js";
 
 const ROLES = ["restricted", "read", "write", "admin"];
 const SIGN_OUT_QUESTION = "Signing out deletes the queries that this browser has saved. Sign out?";
@@ -39,6 +39,7 @@ export async function refreshSession() {
     session = await fetchJson("session");
     // The results on the page are those of a user whose credentials the browser has replaced.
     if (previous.anonymous === false && previous.user !== session.user) reloadPage();
+    else if (!session.anonymous) setStorageOwner(session.user);
     showMessage("#user", `${session.anonymous ? "Not signed in" : `Signed in as ${session.user}`} · ${session.role} role`);
     signInButton.hidden = !session.canSignIn;
     signOutButton.hidden = !session.canSignOut;

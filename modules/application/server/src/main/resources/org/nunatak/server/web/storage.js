@@ -3,6 +3,9 @@ const SIGN_OUT_KEY = "nunatak-sign-out";
 
 let isDiscarded = false;
 
+/** The signed-in user. Each value names its owner, and one without an owner was saved anonymously. */
+let owner;
+
 /** Returns the result of `action`, or undefined if the storage is full, forbidden or damaged. */
 export function tryStorage(action) {
   try {
@@ -16,15 +19,38 @@ export function listKeys(prefix) {
   return (tryStorage(() => Object.keys(localStorage)) ?? []).filter((key) => key.startsWith(prefix)).sort();
 }
 
-export function readValue(key) {
+function readStoredValue(key) {
   return tryStorage(() => JSON.parse(localStorage.getItem(key)));
+}
+
+export function belongsToOtherUser(key) {
+  return (readStoredValue(key)?.owner ?? owner) !== owner;
+}
+
+export function readValue(key) {
+  return belongsToOtherUser(key) ? null : readStoredValue(key);
+}
+
+/** Gives `user` the values that were saved anonymously, and shows that user's own ones to this window. */
+export function setStorageOwner(user) {
+  if (user === owner) return;
+  owner = user;
+  for (const key of listKeys(KEY_PREFIX)) {
+    const value = readValue(key);
+    if (value?.owner) dispatchEvent(new StorageEvent("storage", { key }));
+    else if (value) writeValue(key, value);
+  }
+}
+
+export function getStorageOwner() {
+  return owner;
 }
 
 /** Returns whether the browser has stored `value`. */
 export function writeValue(key, value) {
   if (isDiscarded) return true;
   const isStored = tryStorage(() => {
-    localStorage.setItem(key, JSON.stringify(value));
+    localStorage.setItem(key, JSON.stringify({ ...value, owner }));
     return true;
   });
   return isStored ?? false;

@@ -1,7 +1,6 @@
 // Sends the editor's updates, so that each commits once for each time that the user means to run it.
 import { sendRequest } from "./elements.js";
-import { createPendingUpdate, findEarlierUpdate, removePendingUpdate, saveFinishedUpdate, savePendingUpdate } from "./pending-updates.js";
-import { getSession } from "./session.js";
+import { createPendingUpdate, findEarlierUpdate, mayHaveExpired, removePendingUpdate, saveFinishedUpdate, savePendingUpdate } from "./pending-updates.js";
 import { describeShapeViolation } from "./shape-report.js";
 import { isStorageDiscarded } from "./storage.js";
 
@@ -12,6 +11,7 @@ const EXPIRED_KEY_QUESTION =
   "An earlier run of this update may have been committed, and its idempotency key has expired. Run it, and risk a second commit?";
 const RETRY_QUESTION =
   "An earlier run of this update may have been committed. Retry that run? If it was committed, the retry changes nothing, and the next run is a new one.";
+const EXPIRED_KEY_WARNING = "The earlier run may also have been committed.";
 const CHANGED_RETRY_OUTCOME = "The node has already processed this update with other white space or settings.";
 
 /** The keys of the commits that this page has reported. Running one of those again is deliberate. */
@@ -22,7 +22,7 @@ let runningCount = 0;
 export function describeFailure(error, signal, warning = "") {
   const message = error.message.trim();
   if (signal.aborted) return { status: `Stopped. ${warning}`.trim() };
-  return { error: warning ? `${message.replace(/[^.]$/, "$&.")} ${warning}` : message };
+  return { error: warning ? `${message.replace(/[^.]$/, "$&.")} ${warning}` : message, httpStatus: error.status };
 }
 
 /** Returns the outcome of the last run of `text` before this page was loaded, or in another window. */
@@ -34,9 +34,9 @@ export function findStoredOutcome(text) {
 
 /** Returns what to ask before a run that follows `earlierUpdate`, unless the user's intent is clear. */
 function findQuestion(earlierUpdate, unknownUpdate) {
-  const { outcome, idempotencyKey, startMillis } = earlierUpdate;
+  const { outcome, idempotencyKey } = earlierUpdate;
   if (outcome) return reportedKeys.has(idempotencyKey) ? undefined : `Last run: ${outcome} Run it again, as a second commit?`;
-  if (Date.now() - startMillis >= getSession().keyLifetimeMillis) return EXPIRED_KEY_QUESTION;
+  if (mayHaveExpired(earlierUpdate)) return EXPIRED_KEY_QUESTION;
   return earlierUpdate === unknownUpdate && (lastSentKey ?? idempotencyKey) === idempotencyKey ? undefined : RETRY_QUESTION;
 }
 
@@ -47,10 +47,9 @@ async function fetchSnapshot(signal) {
   return response?.headers.get("Nunatak-Snapshot");
 }
 
-function describeRetry(snapshot, snapshotBeforeRetry) {
-  return snapshotBeforeRetry && BigInt(snapshot) <= BigInt(snapshotBeforeRetry)
-    ? " by the earlier run; this run changed nothing"
-    : ", once for this run and the earlier one";
+function describeRetry(update, snapshot, snapshotBeforeRetry) {
+  if (snapshotBeforeRetry && BigInt(snapshot) <= BigInt(snapshotBeforeRetry)) return " by the earlier run; this run changed nothing.";
+  return mayHaveExpired(update) ? `. ${EXPIRED_KEY_WARNING}` : ", once for this run and the earlier one.";
 }
 
 /**
@@ -78,10 +77,10 @@ export async function sendUpdate(body, signal, unknownUpdate) {
     if (!snapshot) throw new Error("The response is incomplete.");
     saveFinishedUpdate(update, `This update was committed at snapshot ${snapshot}.`);
     reportedKeys.add(update.idempotencyKey);
-    return { status: `Update committed at snapshot ${snapshot}${isRetry ? describeRetry(snapshot, snapshotBeforeRetry) : ""}.` };
+    return { status: `Update committed at snapshot ${snapshot}${isRetry ? describeRetry(update, snapshot, snapshotBeforeRetry) : "."}` };
   } catch (error) {
     // Even a 503 may answer the browser's repetition of a request that has committed.
-    const isRefused = isRetry ? [400, 409, 422].includes(error.status) : error.status < 500;
+    const isRefused = isRetry ? [400, 403, 409, 422].includes(error.status) : error.status < 500;
     if (!isRefused) {
       const advice = savePendingUpdate(update) ? RETRY_ADVICE : `${RETRY_ADVICE} ${UNSAVED_KEY_WARNING}`;
       return { ...describeFailure(error, signal, `${UNKNOWN_OUTCOME} ${advice}`), unknownUpdate: update };
@@ -92,7 +91,8 @@ export async function sendUpdate(body, signal, unknownUpdate) {
       return { error: `Not run. ${CHANGED_RETRY_OUTCOME} Check the data before you run it again.` };
     }
     removePendingUpdate(update);
-    return violation ?? describeFailure(error, signal);
+    const warning = isRetry && mayHaveExpired(update) ? "The earlier run may still have been committed." : "";
+    return violation ? { ...violation, error: `${violation.error} ${warning}`.trim() } : describeFailure(error, signal, warning);
   } finally {
     runningCount--;
   }
