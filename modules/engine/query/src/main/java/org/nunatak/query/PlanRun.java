@@ -66,6 +66,9 @@ final class PlanRun {
   /** The result rows of a guessed plan at which it counts as large. */
   private static final int MAX_HELD_ROW_COUNT = 16_384;
 
+  /** Up to this cost, an update rather runs on one node than conflicts with every commit. */
+  private static final double OBSERVED_PLAN_NANOS = 20e9;
+
   private enum State {
     NO_ROW_RETURNED,
     RETURNING_ROWS,
@@ -223,12 +226,14 @@ final class PlanRun {
     if (isRemote) {
       running.markRemote();
     }
-    StagedPlan stages = coordinator.planStages(planned);
+    ReadRecorder recorder = request.readRecorder();
+    boolean avoidsStages = recorder != null && plan.cost() < OBSERVED_PLAN_NANOS && recorder.needsObservedReads();
+    StagedPlan stages = avoidsStages ? StagedPlan.NONE : coordinator.planStages(planned);
     if (!stages.fragments().isEmpty()) {
       running.markLong();
       coordinator.runFragments(
           planned, stages, request.beginUnobservedRead(), execution, fragmentReports);
-    } else if (mayAddStages) {
+    } else if (mayAddStages && (!avoidsStages || plan.isGuessed())) {
       long localRowCount =
           coordinator.hasCopyHolders() ? COPIED_OVERRUN_ROW_COUNT : LOCAL_OVERRUN_ROW_COUNT;
       execution.setOverrunAction(

@@ -1,5 +1,9 @@
 package org.nunatak.query;
 
+import org.nunatak.gateway.commit.ReadKeys;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import org.nunatak.runtime.memory.MemoryAccount;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,7 +40,8 @@ import org.nunatak.term.TermKind;
  *
  * <p>The triple patterns of a query's algebra are such a cover, however the query runs. They are
  * narrowed to its lookups of key prefixes and of terms that the store lacks, unless those are too
- * many or {@link #recordUnobservedReads} was called.
+ * many or {@link #recordUnobservedReads} was called. Of too many lookups, an update still keeps the
+ * subjects and objects.
  */
 public final class ReadRecorder implements RecordingSource.Listener {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
@@ -82,6 +87,22 @@ public final class ReadRecorder implements RecordingSource.Listener {
       return false;
     }
 
+    boolean exceedsPatternLimit() {
+      long pairCount = (long) countLookups() * triplePatterns.size();
+      if (pairCount <= PATTERN_LIMIT || pairCount > PAIR_LIMIT) {
+        return pairCount > PAIR_LIMIT;
+      }
+      PatternSet intersections = new PatternSet(Integer.MAX_VALUE);
+      return triplePatterns.stream()
+          .anyMatch(triplePattern ->
+              anyLookupMatches(
+                  triplePattern,
+                  intersection -> {
+                    intersections.addPattern(intersection, 0);
+                    return intersections.getPatternCount() > PATTERN_LIMIT;
+                  }));
+    }
+
     int countLookups() {
       return lookups == null ? 0 : lookups.size() / WIDTH;
     }
@@ -102,6 +123,21 @@ public final class ReadRecorder implements RecordingSource.Listener {
 
   /** The lookups of the current query, or null if it may have read anything. */
   private @Nullable LongArrayList lookups = new LongArrayList();
+
+  /** Takes the lookups of an update beyond the limits. */
+  private @Nullable LookupKeys keys;
+
+  /** The triple patterns of the queries that have lookups in {@link #keys}. */
+  private final PatternSet keyedPatterns = new PatternSet(PATTERN_LIMIT);
+
+  private boolean hasQueryKeys;
+
+  /** Creates a recorder that keeps the keys of many lookups in {@code memory}. */
+  public static ReadRecorder createForUpdate(MemoryAccount memory) {
+    ReadRecorder recorder = new ReadRecorder();
+    recorder.keys = new LookupKeys(memory);
+    return recorder;
+  }
 
   public ReadRecorder() {
     largeQueryListener = null;
@@ -125,8 +161,15 @@ public final class ReadRecorder implements RecordingSource.Listener {
   }
 
   private synchronized boolean tryAddPrefixes(IndexOrder order, Prefixes prefixes) {
-    if (lookups == null || lookups.size() / WIDTH + prefixes.count() > LOOKUP_LIMIT) {
+    if (lookups == null) {
       return false;
+    }
+    boolean exceedsLimit = lookups.size() / WIDTH + prefixes.count() > LOOKUP_LIMIT;
+    if (exceedsLimit && keys == null) {
+      return false;
+    }
+    if (exceedsLimit && !hasQueryKeys) {
+      moveLookupsToKeys();
     }
     long[] pattern = PatternSet.createUniversalPattern();
     for (int index = 0; index < prefixes.count(); index++) {
@@ -137,11 +180,39 @@ public final class ReadRecorder implements RecordingSource.Listener {
         hasLocalId |= TermIds.isLocal(id);
       }
       // A local ID stands for a term that tryAddAbsentTerm has seen.
-      if (!hasLocalId) {
+      if (!hasLocalId && !(hasQueryKeys && requireNonNull(keys).tryAddLookup(pattern))) {
+        if (lookups.size() / WIDTH >= LOOKUP_LIMIT) {
+          return false;
+        }
         lookups.addElements(lookups.size(), pattern);
       }
     }
     return true;
+  }
+
+  private void moveLookupsToKeys() {
+    hasQueryKeys = true;
+    LongArrayList remainder = requireNonNull(lookups);
+    long[] all = remainder.toLongArray();
+    remainder.clear();
+    for (int offset = 0; offset < all.length; offset += WIDTH) {
+      long[] lookup = Arrays.copyOfRange(all, offset, offset + WIDTH);
+      if (!requireNonNull(keys).tryAddLookup(lookup)) {
+        remainder.addElements(remainder.size(), lookup);
+      }
+    }
+  }
+
+  /**
+   * Returns whether stages would make the current query of an update depend on every statement,
+   * although its lookups may not.
+   */
+  synchronized boolean needsObservedReads() {
+    return keys != null
+        && lookups != null
+        && triplePatterns != null
+        && triplePatterns.size() > 1
+        && triplePatterns.stream().anyMatch(pattern -> (PatternSet.getBoundMask(pattern, 0) & ~PatternSet.GRAPH) == 0);
   }
 
   /**
@@ -237,6 +308,13 @@ public final class ReadRecorder implements RecordingSource.Listener {
   synchronized void finishQuery() {
     mergeLastQuery();
     lastQuery = new QueryReads(requireNonNull(triplePatterns), lookups);
+    if (keys != null && lookups != null && !hasQueryKeys && lastQuery.exceedsPatternLimit()) {
+      moveLookupsToKeys();
+    }
+    if (hasQueryKeys) {
+      lastQuery.triplePatterns().forEach(keyedPatterns::addPatterns);
+    }
+    hasQueryKeys = false;
     triplePatterns = null;
     lookups = new LongArrayList();
   }
@@ -277,10 +355,17 @@ public final class ReadRecorder implements RecordingSource.Listener {
         || (patterns.getPatternCount() > 0 && mayChange.test(patterns.toArray()));
   }
 
+  /** Returns the keys that narrow {@code reads}, the current result of {@link #getReads}. */
+  public synchronized @Nullable ReadKeys getKeys(Reads reads) {
+    return keys == null || keyedPatterns.getPatternCount() == 0
+        ? null
+        : keys.createKeys(reads.patterns().length - keyedPatterns.toArray().length);
+  }
+
   /** Returns the reads of all finished queries. */
   public synchronized Reads getReads() {
     mergeLastQuery();
-    long[] result = patterns.toArray();
+    long[] result = Longs.concat(patterns.toArray(), keyedPatterns.toArray());
     if (absentTerms.getCount() == 0) {
       return new Reads(result, TermBatch.EMPTY);
     }

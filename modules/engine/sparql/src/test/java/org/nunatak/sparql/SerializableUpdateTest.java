@@ -340,8 +340,12 @@ class SerializableUpdateTest {
   }
 
   private static boolean hasConflict(String update, long snapshot) {
+    return hasConflict(cluster, update, snapshot);
+  }
+
+  static boolean hasConflict(TestCluster target, String update, long snapshot) {
     try {
-      cluster.runUpdate(update, TestCluster.createOptions(OptionalLong.of(snapshot), null));
+      target.runUpdate(update, TestCluster.createOptions(OptionalLong.of(snapshot), null));
       return false;
     } catch (StoreException failure) {
       if (failure.getCode() != StoreException.Code.CONFLICT) {

@@ -14,7 +14,11 @@ import org.nunatak.protocol.Submission;
  * @param graphs those that the update could read. A change in another one is no conflict
  */
 public record ReadSet(
-    long snapshot, long[] patterns, @Nullable ConflictRetry retry, GraphScope graphs) {
+    long snapshot, long[] patterns, @Nullable ConflictRetry retry, GraphScope graphs, @Nullable ReadKeys keys) {
+  public ReadSet(long snapshot, long[] patterns, @Nullable ConflictRetry retry, GraphScope graphs) {
+    this(snapshot, patterns, retry, graphs, null);
+  }
+
   /** Returns this set with {@code ids[i]} in place of the placeholder of term i. */
   public ReadSet resolvePlaceholders(long[] ids) {
     return withPatterns(Placeholders.resolve(patterns, ids));
@@ -26,6 +30,6 @@ public record ReadSet(
   }
 
   ReadSet withPatterns(long[] newPatterns) {
-    return new ReadSet(snapshot, newPatterns, retry, graphs);
+    return new ReadSet(snapshot, newPatterns, retry, graphs, keys);
   }
 }

@@ -1,5 +1,9 @@
 package org.nunatak.gateway.commit;
 
+import org.nunatak.runtime.Since;
+import org.nunatak.protocol.Futures;
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -27,21 +31,42 @@ import org.nunatak.storage.read.StoreView;
 final class StaleReadFinder {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
 
+  /** The keys of one request. */
+  private static final int KEY_BATCH_SIZE = 1 << 17;
+
   /** The graphs that a replica reports at once if the update could not read all. */
   private static final int GRAPH_BATCH_SIZE = 1024;
 
   /**
    * Asks for matches of {@code patterns} whose presence differs from that at a timestamp: one in
    * each of up to {@code graphLimit} graphs that are not among {@code ignoredGraphIds}.
+   *
+   * @param keyIds unless empty, the sorted values of which a match has one as the first column of
+   *     its key
    */
   record DifferenceQuery(
-      long[] patterns, long afterTimestamp, int graphLimit, long[] ignoredGraphIds) {
+      long[] patterns, long afterTimestamp, int graphLimit, long[] ignoredGraphIds, @Since(6) long[] keyIds) {
+    /** Omits the keys outside the sorted {@code spans}, unless that would leave none. */
+    DifferenceQuery restrictKeys(List<Span> spans) {
+      int start = findInsertionIndex(spans.getFirst().getStart().first());
+      int end = findInsertionIndex(spans.getLast().getEnd().first()) + 1;
+      return keyIds.length == 0
+          ? this
+          : new DifferenceQuery(patterns, afterTimestamp, graphLimit, ignoredGraphIds,
+              Arrays.copyOfRange(keyIds, Math.min(start, keyIds.length - 1), Math.min(end, keyIds.length)));
+    }
+
+    private int findInsertionIndex(long id) {
+      int index = Arrays.binarySearch(keyIds, id);
+      return index >= 0 ? index : -index - 1;
+    }
+
     DifferenceQuery ignoreGraphs(long[] graphIds) {
       return new DifferenceQuery(
           patterns,
           afterTimestamp,
           graphLimit,
-          Arrays.stream(Longs.concat(ignoredGraphIds, graphIds)).distinct().toArray());
+          Arrays.stream(Longs.concat(ignoredGraphIds, graphIds)).distinct().toArray(), keyIds);
     }
   }
 
@@ -76,21 +101,38 @@ final class StaleReadFinder {
     if (afterTimestamp >= throughTimestamp || reads.patterns().length == 0) {
       return CompletableFuture.completedFuture(List.of());
     }
-    boolean readsAllGraphs = reads.graphs().includesAll();
-    DifferenceQuery query =
-        new DifferenceQuery(
-            reads.patterns(), afterTimestamp, readsAllGraphs ? 1 : GRAPH_BATCH_SIZE, new long[0]);
-    return readsAllGraphs
-        ? readDifferences(query, throughTimestamp, deadline)
-        : readVisibleDifferences(query, reads.graphs(), throughTimestamp, deadline);
+    long[] patterns = reads.patterns();
+    ReadKeys keys = context.transport().getClusterVersion().getActiveVersion() >= 6 ? reads.keys() : null;
+    int firstKeyedCell = keys == null ? patterns.length : keys.firstCell();
+    int graphLimit = reads.graphs().includesAll() ? 1 : GRAPH_BATCH_SIZE;
+    List<CompletableFuture<List<Key>>> parts = new ArrayList<>();
+    if (firstKeyedCell > 0) {
+      DifferenceQuery query =
+          new DifferenceQuery(Arrays.copyOf(patterns, firstKeyedCell), afterTimestamp, graphLimit, new long[0], new long[0]);
+      parts.add(readVisibleDifferences(query, Keyspace.SPO, reads.graphs(), throughTimestamp, deadline));
+    }
+    for (Keyspace keyspace : keys == null ? List.<Keyspace>of() : List.of(Keyspace.SPO, Keyspace.OSP)) {
+      long[] ids = keyspace == Keyspace.SPO ? requireNonNull(keys).subjectIds() : requireNonNull(keys).objectIds();
+      for (int start = 0; start < ids.length; start += KEY_BATCH_SIZE) {
+        DifferenceQuery query =
+            new DifferenceQuery(
+                Arrays.copyOfRange(patterns, firstKeyedCell, patterns.length),
+                afterTimestamp,
+                graphLimit,
+                new long[0],
+                Arrays.copyOfRange(ids, start, Math.min(ids.length, start + KEY_BATCH_SIZE)));
+        parts.add(readVisibleDifferences(query, keyspace, reads.graphs(), throughTimestamp, deadline));
+      }
+    }
+    return Futures.collect(parts).thenApply(results -> results.stream().flatMap(List::stream).toList());
   }
 
   /** Replicas know graphs only by ID, so this repeats the query without those that prove hidden. */
   private CompletableFuture<List<Key>> readVisibleDifferences(
-      DifferenceQuery query, GraphScope graphs, long throughTimestamp, Deadline deadline) {
-    return readDifferences(query, throughTimestamp, deadline)
+      DifferenceQuery query, Keyspace keyspaceOfKeys, GraphScope graphs, long throughTimestamp, Deadline deadline) {
+    return readDifferences(query, keyspaceOfKeys, throughTimestamp, deadline)
         .thenCompose(quads -> {
-          if (quads.isEmpty()) {
+          if (quads.isEmpty() || graphs.includesAll()) {
             return CompletableFuture.completedFuture(quads);
           }
           long[] graphIds = quads.stream().mapToLong(Key::fourth).toArray();
@@ -104,22 +146,23 @@ final class StaleReadFinder {
                         .toList();
                 return visibleQuads.isEmpty()
                     ? readVisibleDifferences(
-                        query.ignoreGraphs(graphIds), graphs, throughTimestamp, deadline)
+                        query.ignoreGraphs(graphIds), keyspaceOfKeys, graphs, throughTimestamp, deadline)
                     : CompletableFuture.completedFuture(visibleQuads);
               });
         });
   }
 
   private CompletableFuture<List<Key>> readDifferences(
-      DifferenceQuery query, long throughTimestamp, Deadline deadline) {
+      DifferenceQuery query, Keyspace keyspaceOfKeys, long throughTimestamp, Deadline deadline) {
     long[] patterns = query.patterns();
+    long[] keyIds = query.keyIds();
     return context
         .waitForAppliedOrTimeout(throughTimestamp)
         .thenComposeAsync(
             _ ->
-                chooseOperation(patterns)
+                (keyIds.length == 0 ? chooseOperation(patterns) : differenceScan)
                     .read(
-                        throughTimestamp, listSpans(patterns), _ -> query, deadline.getRemaining()),
+                        throughTimestamp, keyIds.length == 0 ? listSpans(patterns) : List.of(Span.of(keyspaceOfKeys, new Key(keyIds[0], 0, 0, 0), new Key(keyIds[keyIds.length - 1] + 1, 0, 0, 0))), query::restrictKeys, deadline.getRemaining()),
             context.environment().getIoExecutor())
         .thenApply(
             parts -> parts.stream().flatMap(part -> part.response().keys().stream()).toList());
@@ -178,7 +221,7 @@ final class StaleReadFinder {
                         span.interval(),
                         query.afterTimestamp(),
                         read.getTimestamp(),
-                        quad -> patterns.coversPattern(quad, 0)))
+                        quad -> patterns.coversPattern(quad, 0) && (query.keyIds().length == 0 || Arrays.binarySearch(query.keyIds(), quad[span.keyspace().getOrder().getQuadColumn(0)]) >= 0)))
             .map(StoreView.Difference::quad)
             .filter(quad -> seenGraphIds.add(quad.fourth()))
             .limit(query.graphLimit())

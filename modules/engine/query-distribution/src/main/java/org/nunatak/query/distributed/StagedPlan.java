@@ -26,7 +26,7 @@ public record StagedPlan(
     ClusterShape shape,
     byte[] description,
     long planBytes) {
-  static final StagedPlan NONE =
+  public static final StagedPlan NONE =
       new StagedPlan(
           null,
           List.of(),

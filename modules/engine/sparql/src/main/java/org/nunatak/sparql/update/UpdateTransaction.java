@@ -1,5 +1,6 @@
 package org.nunatak.sparql.update;
 
+import org.nunatak.gateway.commit.ReadKeys;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,7 +72,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final RequestDigest digest;
   private final boolean isDryRun;
   private final ChangeSet changes;
-  private final ReadRecorder readRecorder = new ReadRecorder();
+  private final ReadRecorder readRecorder;
   private final DocumentEncoder documentEncoder;
   private final TermAdmission termAdmission;
   private final TermDictionary dictionary;
@@ -117,6 +118,7 @@ final class UpdateTransaction implements AutoCloseable {
     this.runner = runner;
     shapes = bulkWriters.getShapes();
     this.options = options;
+    readRecorder = ReadRecorder.createForUpdate(options.deadline().getMemory());
     changes = new ChangeSet(bulkWriters, options, this::getTableMemory, isDryRun);
     documentEncoder = bulkWriters.getDocumentEncoder();
     termAdmission = new TermAdmission(runner.getGateway(), options.deadline());
@@ -534,7 +536,7 @@ final class UpdateTransaction implements AutoCloseable {
 
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
-    ReadSet readSet = createReadSet(reads.patterns(), retry);
+    ReadSet readSet = createReadSet(reads.patterns(), readRecorder.getKeys(reads), retry);
     // A validation against shapes reads the replicas, which lack the changes of the predecessors.
     if (chain != null
         && readSet != null
@@ -557,12 +559,12 @@ final class UpdateTransaction implements AutoCloseable {
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet =
-        createReadSet(templateWriter.internTerms(reads.terms(), reads.patterns()), retry);
+        createReadSet(templateWriter.internTerms(reads.terms(), reads.patterns()), readRecorder.getKeys(reads), retry);
     return changes.commitInBulk(dictionary, getBaseSnapshot(), readSet, digest.getKey(), options);
   }
 
   /** A request that names its snapshot asks for a conflict if anything that it read has changed. */
-  private @Nullable ReadSet createReadSet(long[] patterns, @Nullable ConflictRetry retry) {
+  private @Nullable ReadSet createReadSet(long[] patterns, @Nullable ReadKeys keys, @Nullable ConflictRetry retry) {
     boolean isSnapshotFixed = options.snapshot().isPresent();
     return patterns.length == 0
         ? null
@@ -570,7 +572,7 @@ final class UpdateTransaction implements AutoCloseable {
             getBaseSnapshot(),
             patterns,
             isSnapshotFixed ? null : retry,
-            options.access().readable());
+            options.access().readable(), keys);
   }
 
   private long getBaseSnapshot() {
