@@ -89,6 +89,26 @@ So no update is reordered any more, and `ReorderWindow` and `ContendedReads` are
 
 An incremental evaluation of `DROP` and `CLEAR` would lift the second limit for them. It was not built.
 
+## Many lookups
+
+Beyond 4,096 lookups, or in stages, `DELETE WHERE { ?s :batch :b ; ?p ?o }` depended on `?s ?p ?o`. Any commit was a conflict, so the update was evaluated again while all writers waited, or, above 10 s, until its timeout.
+
+| Option | Verdict |
+|---|---|
+| A Bloom filter of the subjects on the leader | Megabytes on the control loop, and its false positives still need a validation. Not built |
+| Derive the subjects from the algebra: a change counts if its subject has `:batch :b` | Independent of the plan, but only for stars. Not built |
+| Pull all changes since the snapshot, and filter them on the gateway | A concurrent load would pass through one node. Not built |
+| Send the sorted subjects and objects to the replicas with each validation | Chosen. The leader still sees the wide pattern, so it holds all writers during the last, incremental validation |
+
+Stages do not report their lookups. An update with such a pattern therefore runs on one node, up to an estimated 20 s.
+
+| Entities, beside 200 unrelated commits/s | 0.5.0: the update; the others' p99 | Now, on a saturated machine, one run each |
+|---|---|---|
+| 400,000 | 7.2 s; 3,700 ms | 6.1 s; 120 ms |
+| 1 million | 409 after 86 s | 18 s; 140 ms |
+
+A first run with 100,000, on cold processes, had a p99 of 932 ms. What remains: a real conflict still reserves the wide pattern, and a plan that scans the store, as with stale statistics, reads everything.
+
 ## Measurements
 
 Four processes with `--memory 768m` on a shared, busy machine; one run each, so the times are rough.

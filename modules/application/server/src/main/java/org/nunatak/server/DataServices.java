@@ -1,12 +1,10 @@
 package org.nunatak.server;
 
-import org.nunatak.server.http.KeyRefusals;
 import com.google.common.io.Closer;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.time.Duration;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphExporter;
 import org.nunatak.admin.OutputOrder;
@@ -16,13 +14,13 @@ import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.node.Node;
-import org.nunatak.protocol.Futures;
 import org.nunatak.query.CatalogRefresher;
 import org.nunatak.query.QueryEngine;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.GrantAuthorizer;
+import org.nunatak.server.http.KeyRefusals;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.JobMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
@@ -40,7 +38,6 @@ import org.nunatak.sparql.SparqlSettings;
 final class DataServices implements AutoCloseable {
   /** A body that is read whole must fit in the heap several times, beside everything else. */
   private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
-
 
   /** The sorters and parser threads that all loads share. */
   private static final int LOAD_HEAP_PERCENT = 14;

@@ -190,12 +190,13 @@ class S3BackupTest {
   private static List<String> readExport(String location) throws IOException {
     try (StorageRoots roots = new StorageRoots(List.of(location), settings)) {
       ObjectStore store = roots.openStore(location);
-      assertThat(store.readObject("_SUCCESS")).isEmpty();
+      List<String> fileNames =
+          store.listNames("").stream().filter(name -> name.endsWith(".nq.gz")).toList();
+      assertThat(new String(store.readObject("_SUCCESS"), StandardCharsets.UTF_8).lines())
+          .containsExactlyInAnyOrderElementsOf(fileNames);
       ByteArrayOutputStream text = new ByteArrayOutputStream();
-      for (String name : store.listNames("")) {
-        if (name.endsWith(".nq.gz")) {
-          new GZIPInputStream(new ByteArrayInputStream(store.readObject(name))).transferTo(text);
-        }
+      for (String name : fileNames) {
+        new GZIPInputStream(new ByteArrayInputStream(store.readObject(name))).transferTo(text);
       }
       return text.toString(StandardCharsets.UTF_8).lines().sorted().toList();
     }

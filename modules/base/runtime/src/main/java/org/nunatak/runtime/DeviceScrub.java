@@ -1,6 +1,5 @@
 package org.nunatak.runtime;
 
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -107,7 +107,8 @@ final class DeviceScrub {
         FileChannel.open(path, StandardOpenOption.READ, findDirectOption())) {
       int index = (int) (offset % buffer.capacity());
       channel.read(buffer.clear(), offset - index);
-      return Optional.of(buffer.slice(index, Math.clamp(buffer.position() - index, 0, CHUNK_BYTES)));
+      return Optional.of(
+          buffer.slice(index, Math.clamp(buffer.position() - index, 0, CHUNK_BYTES)));
     } catch (IOException | ReflectiveOperationException | UnsupportedOperationException failure) {
       // Only the message tells EIO from EINVAL, by which a file system refuses direct I/O.
       if (READ_ERROR_MESSAGES.contains(String.valueOf(failure.getMessage()))) {

@@ -1,12 +1,12 @@
 package org.nunatak.runtime;
 
-import java.lang.foreign.Arena;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.StringReader;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,7 +100,10 @@ class DeviceScrubTest {
       for (int offset = 0; offset < BYTE_COUNT; offset += DeviceScrub.CHUNK_BYTES) {
         Optional<ByteBuffer> chunk = DeviceScrub.readChunk(path, offset, buffer);
         assumeTrue(chunk.isPresent(), "the file system has no direct I/O");
-        assertThat(chunk).contains(ByteBuffer.wrap(contents, offset, Math.min(DeviceScrub.CHUNK_BYTES, BYTE_COUNT - offset)));
+        assertThat(chunk)
+            .contains(
+                ByteBuffer.wrap(
+                    contents, offset, Math.min(DeviceScrub.CHUNK_BYTES, BYTE_COUNT - offset)));
       }
     }
   }

@@ -42,6 +42,7 @@ public final class StoredLog {
 
   /** Returns whether the log in {@code directory} shows that its file system has birth times. */
   public static boolean hasBirthTimes(Disk directory) {
-    return directory.exists(SyncMark.FILE_NAME) && directory.getStamp(SyncMark.FILE_NAME).hasBirthTime();
+    return directory.exists(SyncMark.FILE_NAME)
+        && directory.getStamp(SyncMark.FILE_NAME).hasBirthTime();
   }
 }

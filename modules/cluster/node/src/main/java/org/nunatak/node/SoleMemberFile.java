@@ -1,7 +1,7 @@
 package org.nunatak.node;
 
-import org.nunatak.log.StoredLog;
 import java.util.List;
+import org.nunatak.log.StoredLog;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.FileStamp;
@@ -66,7 +66,8 @@ public final class SoleMemberFile {
     return NodeIdentity.listStoreDirectories(disk).stream()
         .map(disk::openDirectory)
         .filter(store -> store.exists(ClusterNode.LOG_DIRECTORY_NAME))
-        .anyMatch(store -> StoredLog.hasBirthTimes(store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME)));
+        .anyMatch(
+            store -> StoredLog.hasBirthTimes(store.openDirectory(ClusterNode.LOG_DIRECTORY_NAME)));
   }
 
   private static List<String> listNames(Disk disk) {

@@ -23,6 +23,8 @@ import org.nunatak.runtime.Since;
  *     them, in ascending order. They name none again
  * @param settings null until a leader has read the clocks, and in a record of release 0.4.0. See
  *     {@link EmbeddedClockSettings} for cluster version 4
+ * @param revertedRanges the snapshots between a step of the clock and its return, in ascending
+ *     order. They outlast the log's records, for an archive that ended before the return
  */
 public record ClockState(
     long closedMillis,
@@ -31,11 +33,15 @@ public record ClockState(
     boolean isUnknown,
     @Since(5) List<Interval> openIntervals,
     @Since(5) List<Interval> retiredIntervals,
-    @Since(5) @Nullable ClockSettings settings) {
+    @Since(5) @Nullable ClockSettings settings,
+    @Since(6) List<LeaderMethods.SnapshotRange> revertedRanges) {
   public static final ClockState INITIAL =
-      new ClockState(0, List.of(), false, false, List.of(), List.of(), null);
+      new ClockState(0, List.of(), false, false, List.of(), List.of(), null, List.of());
 
   private static final int JUMP_COUNT_LIMIT = 8;
+
+  /** Beyond this, the two oldest ranges are merged, which refuses the right times between them. */
+  private static final int REVERTED_RANGE_LIMIT = 32;
 
   /**
    * The cluster's clock never showed a time between these: it was set forward, or had no leader.
@@ -80,7 +86,8 @@ public record ClockState(
         isUnknown,
         openIntervals.stream().map(interval -> interval.withoutTime(epochMillis)).toList(),
         retiredIntervals,
-        settings);
+        settings,
+        revertedRanges);
   }
 
   /** Returns this state with all of the last jump as an open interval. */
@@ -95,7 +102,8 @@ public record ClockState(
         isUnknown,
         List.copyOf(extended),
         retiredIntervals,
-        settings);
+        settings,
+        revertedRanges);
   }
 
   /**
@@ -124,22 +132,65 @@ public record ClockState(
         retired.asRanges().stream()
             .map(range -> new Interval(range.lowerEndpoint() - 1, range.upperEndpoint()))
             .toList(),
-        settings);
+        settings,
+        revertedRanges);
   }
 
   public ClockState withConfirmation() {
     return new ClockState(
-        closedMillis, jumps, true, isUnknown, openIntervals, retiredIntervals, settings);
+        closedMillis,
+        jumps,
+        true,
+        isUnknown,
+        openIntervals,
+        retiredIntervals,
+        settings,
+        revertedRanges);
   }
 
   public ClockState withUnknownTime(boolean isNowUnknown) {
     return new ClockState(
-        closedMillis, jumps, isConfirmed, isNowUnknown, openIntervals, retiredIntervals, settings);
+        closedMillis,
+        jumps,
+        isConfirmed,
+        isNowUnknown,
+        openIntervals,
+        retiredIntervals,
+        settings,
+        revertedRanges);
   }
 
   public ClockState withSettings(@Nullable ClockSettings newSettings) {
     return new ClockState(
-        closedMillis, jumps, isConfirmed, isUnknown, openIntervals, retiredIntervals, newSettings);
+        closedMillis,
+        jumps,
+        isConfirmed,
+        isUnknown,
+        openIntervals,
+        retiredIntervals,
+        newSettings,
+        revertedRanges);
+  }
+
+  /** Returns this state with {@code range}, which ends after all others, as a reverted one. */
+  public ClockState withRevertedRange(LeaderMethods.SnapshotRange range) {
+    List<LeaderMethods.SnapshotRange> ranges = new ArrayList<>(revertedRanges);
+    ranges.removeIf(earlier -> earlier.firstPosition() >= range.firstPosition());
+    ranges.add(range);
+    if (ranges.size() > REVERTED_RANGE_LIMIT) {
+      long firstPosition = ranges.removeFirst().firstPosition();
+      ranges.set(
+          0, new LeaderMethods.SnapshotRange(firstPosition, ranges.getFirst().lastPosition()));
+    }
+    return new ClockState(
+        closedMillis,
+        jumps,
+        isConfirmed,
+        isUnknown,
+        openIntervals,
+        retiredIntervals,
+        settings,
+        List.copyOf(ranges));
   }
 
   /** Returns this state with {@code jump} as the last one. */
@@ -179,7 +230,8 @@ public record ClockState(
             })
             .toList(),
         retiredIntervals,
-        settings);
+        settings,
+        revertedRanges);
   }
 
   private static boolean containsTime(List<Interval> intervals, long epochMillis) {

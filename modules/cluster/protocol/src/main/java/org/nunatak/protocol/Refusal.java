@@ -1,8 +1,8 @@
 package org.nunatak.protocol;
 
-import org.nunatak.runtime.Since;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.StoreException;
 
 /** A final failure of a keyed write, other than a conflict or a violation. The log stores it. */

@@ -304,10 +304,12 @@ final class ReplicaRecovery {
           : new CorruptDataException(evidence);
     }
     // Other nodes replace a damaged shard, but an only copy would serve its intact blocks.
-    long uncheckedCount = !isReplicated || hasSingleReplicas ? checkpoint.countUncheckedShards(lexicon) : 0;
+    long uncheckedCount =
+        !isReplicated || hasSingleReplicas ? checkpoint.countUncheckedShards(lexicon) : 0;
     if (uncheckedCount > 0) {
       throw new CorruptDataException(
-          "%d lexicon shards are too damaged to show whether they have other terms than the statements use".formatted(uncheckedCount));
+          "%d lexicon shards are too damaged to show whether they have other terms than the statements use"
+              .formatted(uncheckedCount));
     }
   }
 

@@ -26,7 +26,9 @@ final class LookupKeys {
     this.memory = memory;
   }
 
-  /** Returns false if {@code lookup} binds neither a stored subject nor an object, or has no room. */
+  /**
+   * Returns false if {@code lookup} binds neither a stored subject nor an object, or has no room.
+   */
   boolean tryAddLookup(long[] lookup) {
     boolean hasSubject = lookup[Pattern.Quad.SUBJECT] != PatternSet.WILDCARD;
     long id = lookup[hasSubject ? Pattern.Quad.SUBJECT : Pattern.Quad.OBJECT];
@@ -38,7 +40,8 @@ final class LookupKeys {
       return true;
     }
     if (subjectIds.size() + objectIds.size() == reservedKeyCount) {
-      if (reservedKeyCount == KEY_LIMIT || !memory.tryReserveBytes(RESERVED_KEY_STEP * BYTES_PER_KEY)) {
+      if (reservedKeyCount == KEY_LIMIT
+          || !memory.tryReserveBytes(RESERVED_KEY_STEP * BYTES_PER_KEY)) {
         return false;
       }
       reservedKeyCount += RESERVED_KEY_STEP;

@@ -227,7 +227,8 @@ final class PlanRun {
       running.markRemote();
     }
     ReadRecorder recorder = request.readRecorder();
-    boolean avoidsStages = recorder != null && plan.cost() < OBSERVED_PLAN_NANOS && recorder.needsObservedReads();
+    boolean avoidsStages =
+        recorder != null && plan.cost() < OBSERVED_PLAN_NANOS && recorder.needsObservedReads();
     StagedPlan stages = avoidsStages ? StagedPlan.NONE : coordinator.planStages(planned);
     if (!stages.fragments().isEmpty()) {
       running.markLong();

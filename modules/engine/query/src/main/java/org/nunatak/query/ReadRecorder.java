@@ -1,22 +1,21 @@
 package org.nunatak.query;
 
-import org.nunatak.gateway.commit.ReadKeys;
-import com.google.common.primitives.Longs;
-import java.util.Arrays;
-import org.nunatak.runtime.memory.MemoryAccount;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.commit.ReadKeys;
 import org.nunatak.protocol.ChangeWindow;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Placeholders;
@@ -27,6 +26,7 @@ import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.execution.Bindings;
+import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -212,7 +212,8 @@ public final class ReadRecorder implements RecordingSource.Listener {
         && lookups != null
         && triplePatterns != null
         && triplePatterns.size() > 1
-        && triplePatterns.stream().anyMatch(pattern -> (PatternSet.getBoundMask(pattern, 0) & ~PatternSet.GRAPH) == 0);
+        && triplePatterns.stream()
+            .anyMatch(pattern -> (PatternSet.getBoundMask(pattern, 0) & ~PatternSet.GRAPH) == 0);
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.nunatak.shacl;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +7,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.Deadline;
@@ -21,7 +21,11 @@ import org.nunatak.storage.key.Key;
  * @param samples present if these are all changes of one write to valid data
  */
 record Changes(
-    Collection<Key> adds, Collection<Key> retractions, Map<Long, Node> termsById, boolean isScan, @Nullable SampleSource samples) {
+    Collection<Key> adds,
+    Collection<Key> retractions,
+    Map<Long, Node> termsById,
+    boolean isScan,
+    @Nullable SampleSource samples) {
   /**
    * Adds to {@code report} the results of the focus nodes that the changes of bound graphs affect.
    *

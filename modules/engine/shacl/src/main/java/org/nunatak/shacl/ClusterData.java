@@ -1,6 +1,5 @@
 package org.nunatak.shacl;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
@@ -82,7 +82,8 @@ record ClusterData(
     }
     List<QuadPages.Page> pages =
         readPages(
-            new QuadPages.Query(new QuadPages.Stored(), listGraphIds(patterns), isBulk, SAMPLE_ROW_LIMIT),
+            new QuadPages.Query(
+                new QuadPages.Stored(), listGraphIds(patterns), isBulk, SAMPLE_ROW_LIMIT),
             patterns.stream().map(ClusterData::findSpan).toList());
     reservePages(pages, memory);
     pages.forEach(page -> updateMatches(quadsByPattern, page.adds(), Set::add));
@@ -94,7 +95,9 @@ record ClusterData(
 
   /** No stored statement has the term of a placeholder. */
   private static List<Key> listStoredPatterns(Map<Key, Set<Key>> quadsByPattern) {
-    return quadsByPattern.keySet().stream().filter(pattern -> Longs.min(pattern.toArray()) >= 0).toList();
+    return quadsByPattern.keySet().stream()
+        .filter(pattern -> Longs.min(pattern.toArray()) >= 0)
+        .toList();
   }
 
   private static long[] listGraphIds(List<Key> patterns) {
@@ -195,11 +198,7 @@ record ClusterData(
     return Futures.await(
         gateway
             .getQuadPages()
-            .readPages(
-query,
-                SpanSet.of(spans).getSpans(),
-                timestamp,
-                READ_TIMEOUT),
+            .readPages(query, SpanSet.of(spans).getSpans(), timestamp, READ_TIMEOUT),
         deadline);
   }
 

@@ -1,32 +1,32 @@
 package org.nunatak.shacl;
 
-import org.nunatak.shacl.ShapeEvaluator.Verdict;
-import org.nunatak.shacl.ShapeEvaluator.Scope;
-import org.jspecify.annotations.Nullable;
-import org.apache.jena.vocabulary.RDFS;
-import org.apache.jena.vocabulary.RDF;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import java.util.LinkedHashMap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.HashMultimap;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.shacl.vocabulary.SHACL;
+import org.apache.jena.vocabulary.RDF;
+import org.apache.jena.vocabulary.RDFS;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
+import org.nunatak.shacl.ShapeEvaluator.Scope;
+import org.nunatak.shacl.ShapeEvaluator.Verdict;
 import org.nunatak.storage.key.Key;
 
 /**
@@ -158,7 +158,9 @@ final class FocusValidator implements AutoCloseable {
     long nodeId = isInverse ? quad.third() : quad.first();
     if (samples != null
         && affectedQuadsByPattern.put(
-            ReadBatch.createPattern(model, nodeId, transition.predicate(), isInverse, quad.fourth()), quad)) {
+            ReadBatch.createPattern(
+                model, nodeId, transition.predicate(), isInverse, quad.fourth()),
+            quad)) {
       memory.reserveBytes(BYTES_PER_AFFECTED_QUAD);
     }
     addOrigin(transition, quad);
@@ -192,7 +194,8 @@ final class FocusValidator implements AutoCloseable {
         knownTerms.forEach(batch::addTerm);
         runBatch(
             batch,
-            new ShapeEvaluator(model, batch, this::getHierarchy, affectedQuadsByPattern, batchMemory, deadline),
+            new ShapeEvaluator(
+                model, batch, this::getHierarchy, affectedQuadsByPattern, batchMemory, deadline),
             sink);
       }
     }
@@ -245,7 +248,8 @@ final class FocusValidator implements AutoCloseable {
     Key quad = link.quad;
     Set<Node> namedClasses = link.transition.origin().namedClasses;
     if (link.transition.trigger() == Dependencies.Trigger.RETRACTION
-        && namedClasses.stream().allMatch(named -> evaluator.isSubclass(quad.first(), named, quad.fourth()))) {
+        && namedClasses.stream()
+            .allMatch(named -> evaluator.isSubclass(quad.first(), named, quad.fourth()))) {
       return false;
     }
     // Before the changes, a path to a named class may have gone on through a retracted link.
@@ -277,7 +281,8 @@ final class FocusValidator implements AutoCloseable {
     boolean isInstanceVisit = visit.state.equals(dependencies.instanceState);
     boolean isTarget =
         visit.state.impliesTarget
-            || listTargets(shape).stream().anyMatch(target -> isInTarget(visit, target, batch, evaluator));
+            || listTargets(shape).stream()
+                .anyMatch(target -> isInTarget(visit, target, batch, evaluator));
     // A node with a property of the shape is probably a target, so its reads share the round of its
     // types.
     boolean isProbableTarget = batch.getMissCount() != missCount && !isInstanceVisit;
@@ -297,11 +302,13 @@ final class FocusValidator implements AutoCloseable {
           Boolean::logicalOr);
     } else {
       validatedFoci.add(focus);
-      reportVerdict(focus, verdict, evaluator.getResults(shape, visit.nodeId, visit.graphId, scope), sink);
+      reportVerdict(
+          focus, verdict, evaluator.getResults(shape, visit.nodeId, visit.graphId, scope), sink);
     }
   }
 
-  private void validateLargeFocus(LargeFocus large, ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
+  private void validateLargeFocus(
+      LargeFocus large, ReadBatch batch, ShapeEvaluator evaluator, ResultSink sink) {
     Focus focus = new Focus(large.shape.node, large.nodeId, large.graphId);
     if (validatedFoci.contains(focus)) {
       return;
@@ -309,15 +316,22 @@ final class FocusValidator implements AutoCloseable {
     long missCount = batch.getMissCount();
     boolean wasTarget =
         !requireNonNull(largeFoci.get(large))
-            || listTargets(large.shape).stream().anyMatch(target -> wasInTarget(large, target, batch, evaluator));
-    Scope scope = wasTarget || batch.getMissCount() != missCount ? Scope.AFFECTED_VALUES : Scope.ALL_VALUES;
+            || listTargets(large.shape).stream()
+                .anyMatch(target -> wasInTarget(large, target, batch, evaluator));
+    Scope scope =
+        wasTarget || batch.getMissCount() != missCount ? Scope.AFFECTED_VALUES : Scope.ALL_VALUES;
     Verdict verdict = evaluator.evaluateShape(large.shape, large.nodeId, large.graphId, scope);
     if (batch.getMissCount() == missCount) {
-      reportVerdict(focus, verdict, evaluator.getResults(large.shape, large.nodeId, large.graphId, scope), sink);
+      reportVerdict(
+          focus,
+          verdict,
+          evaluator.getResults(large.shape, large.nodeId, large.graphId, scope),
+          sink);
     }
   }
 
-  private void reportVerdict(Focus focus, Verdict verdict, ShapeEvaluator.Results results, ResultSink sink) {
+  private void reportVerdict(
+      Focus focus, Verdict verdict, ShapeEvaluator.Results results, ResultSink sink) {
     if (verdict != Verdict.CONFORMING) {
       isStopped |= !sink.acceptResults(focus, results);
     }
@@ -328,7 +342,8 @@ final class FocusValidator implements AutoCloseable {
   }
 
   /** Returns whether a statement that the changes keep proves that the node was in the target. */
-  private boolean wasInTarget(LargeFocus large, ShapeGraph.Target target, ReadBatch batch, ShapeEvaluator evaluator) {
+  private boolean wasInTarget(
+      LargeFocus large, ShapeGraph.Target target, ReadBatch batch, ShapeEvaluator evaluator) {
     if (target.parameter().equals(SHACL.targetNode)) {
       return large.nodeId == model.getId(target.value());
     }
@@ -344,7 +359,8 @@ final class FocusValidator implements AutoCloseable {
     for (Key quad : sample == null ? Set.<Key>of() : sample.keptQuads()) {
       if (!isClass
           || quad.third() == model.getId(target.value())
-          || (!addsClassLinks && evaluator.isSubclass(quad.third(), target.value(), large.graphId))) {
+          || (!addsClassLinks
+              && evaluator.isSubclass(quad.third(), target.value(), large.graphId))) {
         batch.recordWitness(quad);
         return true;
       }
@@ -361,7 +377,8 @@ final class FocusValidator implements AutoCloseable {
       return evaluator.isInstance(visit.nodeId, target.value(), visit.graphId);
     }
     boolean isInverse = target.parameter().equals(SHACL.targetObjectsOf);
-    return batch.hasQuads(ReadBatch.createPattern(model, visit.nodeId, target.value(), isInverse, visit.graphId));
+    return batch.hasQuads(
+        ReadBatch.createPattern(model, visit.nodeId, target.value(), isInverse, visit.graphId));
   }
 
   @Override

@@ -276,7 +276,8 @@ final class ParallelScan {
             retractions,
             context.readGraphNames(
                 Stream.concat(adds.stream(), retractions.stream()).mapToLong(Key::fourth), data),
-            source instanceof QuadPages.Stored, null);
+            source instanceof QuadPages.Stored,
+            null);
     models.forEach((binding, model) -> {
       Set<Long> graphIds = changes.findBoundGraphIds(binding);
       synchronized (scannedGraphs) {

@@ -1,10 +1,9 @@
 package org.nunatak.shacl;
 
-import java.util.stream.Collectors;
-import java.util.List;
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -13,8 +12,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.jena.graph.Node;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
@@ -100,8 +101,11 @@ final class ReadBatch {
     incompleteTraversals.add(traversal);
   }
 
-  /** Returns the pattern of the statements of {@code predicate}, or of any, from a node or to it. */
-  static Key createPattern(ShapeModel model, long nodeId, Node predicate, boolean isInverse, long graphId) {
+  /**
+   * Returns the pattern of the statements of {@code predicate}, or of any, from a node or to it.
+   */
+  static Key createPattern(
+      ShapeModel model, long nodeId, Node predicate, boolean isInverse, long graphId) {
     return isInverse
         ? new Key(PatternSet.WILDCARD, model.getId(predicate), nodeId, graphId)
         : new Key(nodeId, model.getId(predicate), PatternSet.WILDCARD, graphId);
@@ -167,7 +171,8 @@ final class ReadBatch {
     missCount++;
     if (missedPatterns.add(pattern)) {
       memory.reserveBytes(BYTES_PER_PATTERN);
-      if (pattern.second() == model.getId(RDFS.Nodes.subClassOf) && pattern.third() == PatternSet.WILDCARD) {
+      if (pattern.second() == model.getId(RDFS.Nodes.subClassOf)
+          && pattern.third() == PatternSet.WILDCARD) {
         model.addHierarchyPattern(pattern);
       }
     }
@@ -207,9 +212,13 @@ final class ReadBatch {
       missedPatterns = new HashSet<>();
       Map<Boolean, List<Key>> patternsByNeedsSample =
           patterns.stream()
-              .collect(Collectors.partitioningBy(pattern -> samples != null && !samplesByPattern.containsKey(pattern)));
-      Lists.partition(requireNonNull(patternsByNeedsSample.get(true)), READ_PATTERN_LIMIT).forEach(this::readSamples);
-      Lists.partition(requireNonNull(patternsByNeedsSample.get(false)), READ_PATTERN_LIMIT).forEach(this::readMatches);
+              .collect(
+                  Collectors.partitioningBy(
+                      pattern -> samples != null && !samplesByPattern.containsKey(pattern)));
+      Lists.partition(requireNonNull(patternsByNeedsSample.get(true)), READ_PATTERN_LIMIT)
+          .forEach(this::readSamples);
+      Lists.partition(requireNonNull(patternsByNeedsSample.get(false)), READ_PATTERN_LIMIT)
+          .forEach(this::readMatches);
       incompleteTraversals.removeIf(traversal -> traversal.advanceFrontier(this));
     }
     if (!missedIds.isEmpty()) {

@@ -1,7 +1,7 @@
 package org.nunatak.shacl;
 
-import java.util.OptionalLong;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.jena.graph.Node;
 import org.apache.jena.shacl.vocabulary.SHACL;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class Shape {
       Node severity,
       List<Node> messages,
       List<Constraint> constraints,
- OptionalLong separableMinimumCount) {
+      OptionalLong separableMinimumCount) {
     this.separableMinimumCount = separableMinimumCount;
     this.node = node;
     this.path = path;

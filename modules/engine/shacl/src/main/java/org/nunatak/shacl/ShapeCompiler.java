@@ -1,6 +1,5 @@
 package org.nunatak.shacl;
 
-import java.util.OptionalLong;
 import static org.nunatak.shacl.Constraints.createCountConstraint;
 import static org.nunatak.shacl.Constraints.createLengthConstraint;
 import static org.nunatak.shacl.Constraints.createTermConstraint;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -30,7 +30,15 @@ final class ShapeCompiler {
 
   /** The parameters, besides sh:minCount, whose constraints depend on several values at once. */
   private static final List<Node> JOINT_PARAMETERS =
-      List.of(SHACL.maxCount, SHACL.qualifiedValueShape, SHACL.uniqueLang, SHACL.hasValue, SHACL.equals, SHACL.disjoint, SHACL.lessThan, SHACL.lessThanOrEquals);
+      List.of(
+          SHACL.maxCount,
+          SHACL.qualifiedValueShape,
+          SHACL.uniqueLang,
+          SHACL.hasValue,
+          SHACL.equals,
+          SHACL.disjoint,
+          SHACL.lessThan,
+          SHACL.lessThanOrEquals);
 
   private final ShapeGraph graph;
   private final Map<Node, Shape> shapesByNode = new HashMap<>();
@@ -55,7 +63,8 @@ final class ShapeCompiler {
               graph.findPath(node).map(PathAutomaton::new).orElse(null),
               graph.findValue(node, SHACL.severity).orElse(SHACL.Violation),
               graph.listValues(node, SHACL.message),
-              constraints, findSeparableMinimumCount(node));
+              constraints,
+              findSeparableMinimumCount(node));
       shapesByNode.put(node, shape);
     }
     return shape;
@@ -63,10 +72,15 @@ final class ShapeCompiler {
 
   /** See {@link Shape#separableMinimumCount}. */
   private OptionalLong findSeparableMinimumCount(Node shape) {
-    return graph.isDeactivated(shape) || JOINT_PARAMETERS.stream().anyMatch(parameter -> graph.statements().contains(shape, parameter, Node.ANY))
+    return graph.isDeactivated(shape)
+            || JOINT_PARAMETERS.stream()
+                .anyMatch(parameter -> graph.statements().contains(shape, parameter, Node.ANY))
         ? OptionalLong.empty()
         : OptionalLong.of(
-            graph.listValues(shape, SHACL.minCount).stream().mapToLong(ShapeGraph::parseCount).max().orElse(0));
+            graph.listValues(shape, SHACL.minCount).stream()
+                .mapToLong(ShapeGraph::parseCount)
+                .max()
+                .orElse(0));
   }
 
   private Stream<Constraint> compileParameter(Triple parameter) {

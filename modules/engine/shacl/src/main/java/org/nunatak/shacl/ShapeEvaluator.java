@@ -1,23 +1,23 @@
 package org.nunatak.shacl;
 
-import org.apache.jena.sparql.path.P_Inverse;
-import java.util.Set;
-import java.util.OptionalLong;
-import java.util.List;
-import java.util.Iterator;
-import java.util.HashSet;
-import com.google.common.collect.SetMultimap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.SetMultimap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.apache.jena.graph.Node;
+import org.apache.jena.sparql.path.P_Inverse;
 import org.apache.jena.sparql.path.P_Link;
 import org.apache.jena.sparql.path.Path;
 import org.apache.jena.vocabulary.RDF;
@@ -87,8 +87,8 @@ final class ShapeEvaluator {
    * Creates an evaluator.
    *
    * @param hierarchies gives the hierarchy of a graph ID
-   * @param affectedQuadsByPattern the present statements that are added, or whose values the changes
-   *     can invalidate
+   * @param affectedQuadsByPattern the present statements that are added, or whose values the
+   *     changes can invalidate
    */
   ShapeEvaluator(
       ShapeModel model,
@@ -183,11 +183,13 @@ final class ShapeEvaluator {
       return LongSet.of(evaluation.nodeId);
     }
     boolean isInverse = path.syntax instanceof P_Inverse;
-    if ((path.syntax instanceof P_Inverse inverse ? inverse.getSubPath() : path.syntax) instanceof P_Link link) {
+    if ((path.syntax instanceof P_Inverse inverse ? inverse.getSubPath() : path.syntax)
+        instanceof P_Link link) {
       OptionalLong minimumCount = evaluation.shape.separableMinimumCount;
       Collection<Key> quads =
           findQuadsInScope(
-              ReadBatch.createPattern(model, evaluation.nodeId, link.getNode(), isInverse, evaluation.graphId),
+              ReadBatch.createPattern(
+                  model, evaluation.nodeId, link.getNode(), isInverse, evaluation.graphId),
               minimumCount.isPresent() ? evaluation.scope : Scope.ALL_VALUES,
               minimumCount.orElse(0));
       return quads == null ? null : collectIds(quads, isInverse);
@@ -244,7 +246,8 @@ final class ShapeEvaluator {
     private FocusValues(Evaluation evaluation, @Nullable Listing listing) {
       this.evaluation = evaluation;
       this.listing = listing;
-      LongSet ids = evaluation.shape.constraints.isEmpty() ? LongSet.of() : findValueIds(evaluation);
+      LongSet ids =
+          evaluation.shape.constraints.isEmpty() ? LongSet.of() : findValueIds(evaluation);
       valueIds = ids == null ? LongSet.of() : ids;
       verdict = ids == null ? Verdict.UNDECIDED : Verdict.CONFORMING;
     }
@@ -280,12 +283,16 @@ final class ShapeEvaluator {
 
     /** Returns the values of {@code predicate} at the focus node. */
     LongSet findOtherValueIds(Node predicate) {
-      return collectIds(batch.findQuads(evaluation.nodeId, predicate, false, evaluation.graphId), false);
+      return collectIds(
+          batch.findQuads(evaluation.nodeId, predicate, false, evaluation.graphId), false);
     }
 
     Collection<Key> findProperties(long valueId) {
       Collection<Key> quads =
-          findQuadsInScope(ReadBatch.createPattern(model, valueId, Node.ANY, false, evaluation.graphId), getValueScope(), 0);
+          findQuadsInScope(
+              ReadBatch.createPattern(model, valueId, Node.ANY, false, evaluation.graphId),
+              getValueScope(),
+              0);
       if (quads == null) {
         verdict = Verdict.UNDECIDED;
       }
@@ -298,12 +305,14 @@ final class ShapeEvaluator {
 
     boolean conformsTo(long valueId, Shape shape) {
       deadline.checkActive();
-      return evaluateShape(shape, valueId, evaluation.graphId, Scope.ALL_VALUES) == Verdict.CONFORMING;
+      return evaluateShape(shape, valueId, evaluation.graphId, Scope.ALL_VALUES)
+          == Verdict.CONFORMING;
     }
 
     /** Reports the results of {@code propertyShape} at a value node as they are. */
     void includeResults(long valueId, Shape propertyShape) {
-      Evaluation nested = new Evaluation(propertyShape, valueId, evaluation.graphId, getValueScope());
+      Evaluation nested =
+          new Evaluation(propertyShape, valueId, evaluation.graphId, getValueScope());
       if (listing == null) {
         verdict = Comparators.max(verdict, evaluateShape(nested));
       } else {

@@ -1,12 +1,12 @@
 package org.nunatak.shacl;
 
-import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -160,7 +160,9 @@ final class TransactionData implements DataSource, SampleSource {
     Map<Key, Sample> samples = new HashMap<>();
     quadsByPattern.forEach((pattern, quads) -> {
       quads.removeIf(retractions::contains);
-      samples.put(pattern, new Sample(quads, addsByPattern.get(pattern), !incompletePatterns.contains(pattern)));
+      samples.put(
+          pattern,
+          new Sample(quads, addsByPattern.get(pattern), !incompletePatterns.contains(pattern)));
     });
     return samples;
   }

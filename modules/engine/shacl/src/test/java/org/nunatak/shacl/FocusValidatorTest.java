@@ -1,18 +1,15 @@
 package org.nunatak.shacl;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.common.base.Strings;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,7 +22,10 @@ import org.apache.jena.shacl.Shapes;
 import org.apache.jena.shacl.engine.ValidationContext;
 import org.apache.jena.shacl.parser.Shape;
 import org.apache.jena.shacl.validation.VLib;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -89,7 +89,8 @@ class FocusValidatorTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed);
       MemoryData data = new MemoryData();
-      String shapes = generateCollectionShape(":S1", random) + generateCollectionShape(":S2", random);
+      String shapes =
+          generateCollectionShape(":S1", random) + generateCollectionShape(":S2", random);
       ShapeModel model = data.createModel(shapes);
       Shapes shapesGraph = JenaShapes.parseShapes(MemoryData.parseTriples(shapes));
       data.quads.addAll(generateQuads(data, 40, random));
@@ -97,7 +98,9 @@ class FocusValidatorTest {
         String description = "seed=%d step=%d %s".formatted(seed, step, shapes);
         List<Key> adds = generateQuads(data, random.nextInt(4), random);
         List<Key> retractions =
-            data.quads.stream().filter(quad -> random.nextInt(25) == 0 && !adds.contains(quad)).toList();
+            data.quads.stream()
+                .filter(quad -> random.nextInt(25) == 0 && !adds.contains(quad))
+                .toList();
         Set<Key> baseQuads = new LinkedHashSet<>(data.quads);
         data.quads.addAll(adds);
         retractions.forEach(data.quads::remove);
@@ -105,12 +108,17 @@ class FocusValidatorTest {
 
         PatternSet readSet = new PatternSet(Integer.MAX_VALUE);
         Set<FocusValidator.Focus> found =
-            validateChanges(model, data, data.createSamples(baseQuads, adds, 1), adds, retractions, readSet);
+            validateChanges(
+                model, data, data.createSamples(baseQuads, adds, 1), adds, retractions, readSet);
 
         assertThat(found).as(description).isSubsetOf(validateFully(shapesGraph, data));
-        skippedCount += validateChanges(model, data, adds, retractions, new PatternSet(1)).size() - found.size();
+        skippedCount +=
+            validateChanges(model, data, adds, retractions, new PatternSet(1)).size()
+                - found.size();
         List<Key> unread =
-            Stream.concat(generateQuads(data, 5, random).stream(), baseQuads.stream().filter(_ -> random.nextInt(4) == 0))
+            Stream.concat(
+                    generateQuads(data, 5, random).stream(),
+                    baseQuads.stream().filter(_ -> random.nextInt(4) == 0))
                 .filter(quad -> !readSet.coversPattern(quad.toArray(), 0))
                 .toList();
         for (List<Key> concurrentChanges : List.of(List.<Key>of(), unread)) {
@@ -119,12 +127,16 @@ class FocusValidatorTest {
           Set<FocusValidator.Focus> before = validateFully(shapesGraph, data);
           data.quads.addAll(adds);
           retractions.forEach(data.quads::remove);
-          assertThat(found).as(description).containsAll(Sets.difference(validateFully(shapesGraph, data), before));
+          assertThat(found)
+              .as(description)
+              .containsAll(Sets.difference(validateFully(shapesGraph, data), before));
         }
         data.replaceQuads(changedQuads);
       }
     }
-    assertThat(skippedCount).as("earlier violations in unaffected values").isGreaterThan(SEED_COUNT / 10);
+    assertThat(skippedCount)
+        .as("earlier violations in unaffected values")
+        .isGreaterThan(SEED_COUNT / 10);
   }
 
   @ParameterizedTest
@@ -141,14 +153,16 @@ class FocusValidatorTest {
                                                      | :Item rdfs:subClassOf :Top . | 0
           :Set rdfs:subClassOf :Top .                |                              | 0
           """)
-  void readsFewOfAThousandValues(@Nullable String added, @Nullable String retracted, int violationCount) {
+  void readsFewOfAThousandValues(
+      @Nullable String added, @Nullable String retracted, int violationCount) {
     MemoryData data = new MemoryData();
     ShapeModel model =
         data.createModel(
             ":S sh:targetClass :Set; sh:targetSubjectsOf :member; sh:closed true; sh:ignoredProperties (rdf:type); sh:property [ sh:path :member; sh:class :Item; sh:minCount 1 ] .");
     data.quads.addAll(data.parseQuads(":set a :Set . :Item rdfs:subClassOf :Top ."));
     for (int index = 0; index < 1000; index++) {
-      data.quads.addAll(data.parseQuads(":set :member :item%1$d . :item%1$d a :Item .".formatted(index)));
+      data.quads.addAll(
+          data.parseQuads(":set :member :item%1$d . :item%1$d a :Item .".formatted(index)));
     }
     Set<Key> baseQuads = new LinkedHashSet<>(data.quads);
     List<Key> adds = data.parseQuads(Strings.nullToEmpty(added));
@@ -157,11 +171,16 @@ class FocusValidatorTest {
     retractions.forEach(data.quads::remove);
     PatternSet readSet = new PatternSet(Integer.MAX_VALUE);
 
-    assertThat(validateChanges(model, data, data.createSamples(baseQuads, adds, 8), adds, retractions, readSet))
+    assertThat(
+            validateChanges(
+                model, data, data.createSamples(baseQuads, adds, 8), adds, retractions, readSet))
         .hasSize(violationCount);
 
     assertThat(data.readQuadCount).isLessThan(50);
-    assertThat(readSet.coversPattern(data.parseQuads(":set :member :concurrent .").getFirst().toArray(), 0)).isFalse();
+    assertThat(
+            readSet.coversPattern(
+                data.parseQuads(":set :member :concurrent .").getFirst().toArray(), 0))
+        .isFalse();
   }
 
   @Test

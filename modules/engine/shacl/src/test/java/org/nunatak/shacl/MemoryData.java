@@ -1,7 +1,5 @@
 package org.nunatak.shacl;
 
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.GraphMemFactory;
@@ -113,7 +113,10 @@ final class MemoryData implements DataSource {
               List<Key> stored = baseQuads.stream().filter(isMatch).toList();
               readQuadCount += Math.min(rowLimit, stored.size());
               return new SampleSource.Sample(
-                  stored.stream().limit(rowLimit).filter(quads::contains).collect(Collectors.toSet()),
+                  stored.stream()
+                      .limit(rowLimit)
+                      .filter(quads::contains)
+                      .collect(Collectors.toSet()),
                   adds.stream().filter(isMatch).toList(),
                   stored.size() <= rowLimit);
             });

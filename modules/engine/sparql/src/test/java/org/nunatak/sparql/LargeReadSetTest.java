@@ -1,33 +1,14 @@
 package org.nunatak.sparql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.HashMultiset;
-import java.io.ByteArrayInputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.jena.sparql.exec.RowSetRewindable;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.nunatak.protocol.Futures;
 import org.nunatak.query.distributed.DistributionMode;
-import org.nunatak.runtime.StoreException;
 
 /** Updates with more lookups than a read set has patterns. */
 class LargeReadSetTest {
@@ -45,7 +26,8 @@ class LargeReadSetTest {
     for (int entityCount : ENTITY_COUNTS) {
       for (int index = 0; index < entityCount; index++) {
         data.append(
-            ":e%1$dn%2$d :batch :b%1$d ; :name %2$d . :r%2$d :link :e%1$dn%2$d .".formatted(entityCount, index));
+            ":e%1$dn%2$d :batch :b%1$d ; :name %2$d . :r%2$d :link :e%1$dn%2$d ."
+                .formatted(entityCount, index));
       }
     }
     for (int index = 0; index < 300_000; index++) {
@@ -73,7 +55,8 @@ class LargeReadSetTest {
       DistributionMode mode = entityCount == 3000 ? DistributionMode.AUTO : DistributionMode.ALWAYS;
       cluster.getCoordinators().forEach(coordinator -> coordinator.setMode(mode));
       long snapshot = cluster.runUpdate("INSERT DATA { :a :p :b }");
-      cluster.runUpdate("INSERT DATA { %s }".formatted(change.replace("COUNT", String.valueOf(entityCount))));
+      cluster.runUpdate(
+          "INSERT DATA { %s }".formatted(change.replace("COUNT", String.valueOf(entityCount))));
 
       // The template yields no statement.
       String start = "INSERT { ?unbound ?p ?o } WHERE { ?s :batch :b" + entityCount;

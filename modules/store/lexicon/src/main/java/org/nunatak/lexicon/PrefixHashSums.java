@@ -1,8 +1,8 @@
 package org.nunatak.lexicon;
 
-import org.nunatak.runtime.CorruptDataException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import org.nunatak.runtime.CorruptDataException;
 
 /**
  * The {@link ShardDigest#hashSum} of a run's terms at every multiple of {@value #STEP_TERM_COUNT}

@@ -573,13 +573,16 @@ public final class HttpDispatcher {
   }
 
   /**
-   * Returns {@code refusal} only if it is the outcome of {@code keyValue}, since a client takes a 403 to mean
-   * that its write has no effect. The 504 reveals no outcome to a user who has lost access. Blocks.
+   * Returns {@code refusal} only if it is the outcome of {@code keyValue}, since a client takes a
+   * 403 to mean that its write has no effect. The 504 reveals no outcome to a user who has lost
+   * access. Blocks.
    */
-  private HttpException selectKeyedFailure(String keyValue, HttpExchange exchange, HttpException refusal) {
+  private HttpException selectKeyedFailure(
+      String keyValue, HttpExchange exchange, HttpException refusal) {
     String reason = "an earlier request with this Idempotency-Key may have committed";
     try {
-      if (requireNonNull(routes).tryRefuseKey(keyValue, exchange, String.valueOf(refusal.getMessage()))) {
+      if (requireNonNull(routes)
+          .tryRefuseKey(keyValue, exchange, String.valueOf(refusal.getMessage()))) {
         return refusal;
       }
     } catch (StoreException failure) {

@@ -54,7 +54,8 @@ public final class KeyRefusals {
     }
     if (usesKey) {
       throw new StoreException(
-          StoreException.Code.UNAVAILABLE, "this node has logged too many refusals within a minute");
+          StoreException.Code.UNAVAILABLE,
+          "this node has logged too many refusals within a minute");
     }
     return true;
   }

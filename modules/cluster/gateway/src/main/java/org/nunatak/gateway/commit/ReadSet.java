@@ -14,7 +14,11 @@ import org.nunatak.protocol.Submission;
  * @param graphs those that the update could read. A change in another one is no conflict
  */
 public record ReadSet(
-    long snapshot, long[] patterns, @Nullable ConflictRetry retry, GraphScope graphs, @Nullable ReadKeys keys) {
+    long snapshot,
+    long[] patterns,
+    @Nullable ConflictRetry retry,
+    GraphScope graphs,
+    @Nullable ReadKeys keys) {
   public ReadSet(long snapshot, long[] patterns, @Nullable ConflictRetry retry, GraphScope graphs) {
     this(snapshot, patterns, retry, graphs, null);
   }

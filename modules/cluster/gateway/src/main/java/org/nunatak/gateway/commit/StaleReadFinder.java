@@ -1,12 +1,11 @@
 package org.nunatak.gateway.commit;
 
-import org.nunatak.runtime.Since;
-import org.nunatak.protocol.Futures;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.PatternSet;
@@ -23,6 +23,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.Since;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StoreView;
@@ -45,15 +46,24 @@ final class StaleReadFinder {
    *     its key
    */
   record DifferenceQuery(
-      long[] patterns, long afterTimestamp, int graphLimit, long[] ignoredGraphIds, @Since(6) long[] keyIds) {
+      long[] patterns,
+      long afterTimestamp,
+      int graphLimit,
+      long[] ignoredGraphIds,
+      @Since(6) long[] keyIds) {
     /** Omits the keys outside the sorted {@code spans}, unless that would leave none. */
     DifferenceQuery restrictKeys(List<Span> spans) {
       int start = findInsertionIndex(spans.getFirst().getStart().first());
       int end = findInsertionIndex(spans.getLast().getEnd().first()) + 1;
       return keyIds.length == 0
           ? this
-          : new DifferenceQuery(patterns, afterTimestamp, graphLimit, ignoredGraphIds,
-              Arrays.copyOfRange(keyIds, Math.min(start, keyIds.length - 1), Math.min(end, keyIds.length)));
+          : new DifferenceQuery(
+              patterns,
+              afterTimestamp,
+              graphLimit,
+              ignoredGraphIds,
+              Arrays.copyOfRange(
+                  keyIds, Math.min(start, keyIds.length - 1), Math.min(end, keyIds.length)));
     }
 
     private int findInsertionIndex(long id) {
@@ -66,7 +76,8 @@ final class StaleReadFinder {
           patterns,
           afterTimestamp,
           graphLimit,
-          Arrays.stream(Longs.concat(ignoredGraphIds, graphIds)).distinct().toArray(), keyIds);
+          Arrays.stream(Longs.concat(ignoredGraphIds, graphIds)).distinct().toArray(),
+          keyIds);
     }
   }
 
@@ -102,17 +113,28 @@ final class StaleReadFinder {
       return CompletableFuture.completedFuture(List.of());
     }
     long[] patterns = reads.patterns();
-    ReadKeys keys = context.transport().getClusterVersion().getActiveVersion() >= 6 ? reads.keys() : null;
+    ReadKeys keys =
+        context.transport().getClusterVersion().getActiveVersion() >= 6 ? reads.keys() : null;
     int firstKeyedCell = keys == null ? patterns.length : keys.firstCell();
     int graphLimit = reads.graphs().includesAll() ? 1 : GRAPH_BATCH_SIZE;
     List<CompletableFuture<List<Key>>> parts = new ArrayList<>();
     if (firstKeyedCell > 0) {
       DifferenceQuery query =
-          new DifferenceQuery(Arrays.copyOf(patterns, firstKeyedCell), afterTimestamp, graphLimit, new long[0], new long[0]);
-      parts.add(readVisibleDifferences(query, Keyspace.SPO, reads.graphs(), throughTimestamp, deadline));
+          new DifferenceQuery(
+              Arrays.copyOf(patterns, firstKeyedCell),
+              afterTimestamp,
+              graphLimit,
+              new long[0],
+              new long[0]);
+      parts.add(
+          readVisibleDifferences(query, Keyspace.SPO, reads.graphs(), throughTimestamp, deadline));
     }
-    for (Keyspace keyspace : keys == null ? List.<Keyspace>of() : List.of(Keyspace.SPO, Keyspace.OSP)) {
-      long[] ids = keyspace == Keyspace.SPO ? requireNonNull(keys).subjectIds() : requireNonNull(keys).objectIds();
+    for (Keyspace keyspace :
+        keys == null ? List.<Keyspace>of() : List.of(Keyspace.SPO, Keyspace.OSP)) {
+      long[] ids =
+          keyspace == Keyspace.SPO
+              ? requireNonNull(keys).subjectIds()
+              : requireNonNull(keys).objectIds();
       for (int start = 0; start < ids.length; start += KEY_BATCH_SIZE) {
         DifferenceQuery query =
             new DifferenceQuery(
@@ -121,15 +143,21 @@ final class StaleReadFinder {
                 graphLimit,
                 new long[0],
                 Arrays.copyOfRange(ids, start, Math.min(ids.length, start + KEY_BATCH_SIZE)));
-        parts.add(readVisibleDifferences(query, keyspace, reads.graphs(), throughTimestamp, deadline));
+        parts.add(
+            readVisibleDifferences(query, keyspace, reads.graphs(), throughTimestamp, deadline));
       }
     }
-    return Futures.collect(parts).thenApply(results -> results.stream().flatMap(List::stream).toList());
+    return Futures.collect(parts)
+        .thenApply(results -> results.stream().flatMap(List::stream).toList());
   }
 
   /** Replicas know graphs only by ID, so this repeats the query without those that prove hidden. */
   private CompletableFuture<List<Key>> readVisibleDifferences(
-      DifferenceQuery query, Keyspace keyspaceOfKeys, GraphScope graphs, long throughTimestamp, Deadline deadline) {
+      DifferenceQuery query,
+      Keyspace keyspaceOfKeys,
+      GraphScope graphs,
+      long throughTimestamp,
+      Deadline deadline) {
     return readDifferences(query, keyspaceOfKeys, throughTimestamp, deadline)
         .thenCompose(quads -> {
           if (quads.isEmpty() || graphs.includesAll()) {
@@ -146,7 +174,11 @@ final class StaleReadFinder {
                         .toList();
                 return visibleQuads.isEmpty()
                     ? readVisibleDifferences(
-                        query.ignoreGraphs(graphIds), keyspaceOfKeys, graphs, throughTimestamp, deadline)
+                        query.ignoreGraphs(graphIds),
+                        keyspaceOfKeys,
+                        graphs,
+                        throughTimestamp,
+                        deadline)
                     : CompletableFuture.completedFuture(visibleQuads);
               });
         });
@@ -162,7 +194,16 @@ final class StaleReadFinder {
             _ ->
                 (keyIds.length == 0 ? chooseOperation(patterns) : differenceScan)
                     .read(
-                        throughTimestamp, keyIds.length == 0 ? listSpans(patterns) : List.of(Span.of(keyspaceOfKeys, new Key(keyIds[0], 0, 0, 0), new Key(keyIds[keyIds.length - 1] + 1, 0, 0, 0))), query::restrictKeys, deadline.getRemaining()),
+                        throughTimestamp,
+                        keyIds.length == 0
+                            ? listSpans(patterns)
+                            : List.of(
+                                Span.of(
+                                    keyspaceOfKeys,
+                                    new Key(keyIds[0], 0, 0, 0),
+                                    new Key(keyIds[keyIds.length - 1] + 1, 0, 0, 0))),
+                        query::restrictKeys,
+                        deadline.getRemaining()),
             context.environment().getIoExecutor())
         .thenApply(
             parts -> parts.stream().flatMap(part -> part.response().keys().stream()).toList());
@@ -221,7 +262,13 @@ final class StaleReadFinder {
                         span.interval(),
                         query.afterTimestamp(),
                         read.getTimestamp(),
-                        quad -> patterns.coversPattern(quad, 0) && (query.keyIds().length == 0 || Arrays.binarySearch(query.keyIds(), quad[span.keyspace().getOrder().getQuadColumn(0)]) >= 0)))
+                        quad ->
+                            patterns.coversPattern(quad, 0)
+                                && (query.keyIds().length == 0
+                                    || Arrays.binarySearch(
+                                            query.keyIds(),
+                                            quad[span.keyspace().getOrder().getQuadColumn(0)])
+                                        >= 0)))
             .map(StoreView.Difference::quad)
             .filter(quad -> seenGraphIds.add(quad.fourth()))
             .limit(query.graphLimit())

@@ -64,7 +64,8 @@ public final class QuadPageService implements QuadPages {
         page.remainingSpans.add(span);
         continue;
       }
-      page.remainingSpanRowCount = query.spanRowLimit() == 0 ? Integer.MAX_VALUE : query.spanRowLimit();
+      page.remainingSpanRowCount =
+          query.spanRowLimit() == 0 ? Integer.MAX_VALUE : query.spanRowLimit();
       IndexOrder order = span.keyspace().getOrder();
       switch (query.source()) {
         case Stored _ ->
@@ -143,7 +144,8 @@ public final class QuadPageService implements QuadPages {
 
     /** Returns false, and ends the span before {@code key}, if it or the page is full. */
     boolean addRow(Span span, Key key, boolean isRetraction) {
-      isFull = remainingRowCount-- == 0 || adds.size() + retractions.size() == PAGE_QUAD_LIMIT * WIDTH;
+      isFull =
+          remainingRowCount-- == 0 || adds.size() + retractions.size() == PAGE_QUAD_LIMIT * WIDTH;
       if (isFull || remainingSpanRowCount-- == 0) {
         remainingSpans.add(Span.of(span.keyspace(), key, span.getEnd()));
         return false;

@@ -1,10 +1,10 @@
 package org.nunatak.gateway.read;
 
-import org.nunatak.runtime.Since;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Since;
 
 /** Reads pages of the quads of a snapshot, of a sealed load, or of a difference. Thread-safe. */
 public interface QuadPages {
@@ -28,7 +28,10 @@ public interface QuadPages {
    * @param spanRowLimit unless 0, the rows after which a page may continue with the next span
    */
   record Query(
-      Source source, long[] graphIds, boolean isBulk, @Since(value = 6, ignorable = true) int spanRowLimit) {
+      Source source,
+      long[] graphIds,
+      boolean isBulk,
+      @Since(value = 6, ignorable = true) int spanRowLimit) {
     public Query(Source source, long[] graphIds, boolean isBulk) {
       this(source, graphIds, isBulk, 0);
     }

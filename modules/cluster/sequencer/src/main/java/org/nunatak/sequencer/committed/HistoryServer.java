@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,10 +57,11 @@ public final class HistoryServer {
             .getTimes()
             .getUntimedSnapshots()
             .subRangeSet(Range.lessThan(committedLog.getHead().position() + 1));
-    List<ClockState.Jump> jumps = committedLog.getTimes().getClockState().jumps();
+    ClockState clockState = committedLog.getTimes().getClockState();
 
     return CompletableFuture.supplyAsync(
-        () -> readPage(query, untimedSnapshots, corrections, jumps), environment.getIoExecutor());
+        () -> readPage(query, untimedSnapshots, corrections, clockState),
+        environment.getIoExecutor());
   }
 
   /** See {@link LeaderMethods#READ_CATALOG}. */
@@ -172,10 +174,15 @@ public final class HistoryServer {
       LeaderMethods.HistoryQuery query,
       RangeSet<Long> untimedSnapshots,
       List<ClockCorrection> corrections,
-      List<ClockState.Jump> jumps) {
+      ClockState clockState) {
     RecordPage page = readRecords(query.afterPosition(), query.throughPosition());
+    RangeSet<Long> untimedRanges = TreeRangeSet.create(untimedSnapshots);
+    clockState
+        .revertedRanges()
+        .forEach(range ->
+            untimedRanges.add(Range.closedOpen(range.firstPosition(), range.lastPosition() + 1)));
     List<LeaderMethods.SnapshotRange> earlierRanges =
-        untimedSnapshots.asRanges().stream()
+        untimedRanges.asRanges().stream()
             .filter(range -> range.lowerEndpoint() < query.afterPosition())
             .map(range ->
                 new LeaderMethods.SnapshotRange(range.lowerEndpoint(), range.upperEndpoint() - 1))
@@ -192,7 +199,7 @@ public final class HistoryServer {
         corrections.stream()
             .filter(correction -> correction.position() > query.afterPosition())
             .toList(),
-        jumps,
+        clockState.jumps(),
         earlierRanges);
   }
 

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Empty;
@@ -70,8 +71,13 @@ public final class TimeCoordinator {
     hasCheckedSteps = true;
     clock
         .checkSteps(context.appender().getLastPosition())
-        .ifPresent(position ->
-            abandonmentPosition = context.appender().append(new LogRecord.AbandonTimes(position)));
+        .ifPresent(position -> {
+          abandonmentPosition = context.appender().append(new LogRecord.AbandonTimes(position));
+          if (context.getState().getMetadata().getClusterVersion() >= 6) {
+            clock.recordRevertedRange(
+                new LeaderMethods.SnapshotRange(position, abandonmentPosition));
+          }
+        });
   }
 
   private void correctTime(long nowMillis) {

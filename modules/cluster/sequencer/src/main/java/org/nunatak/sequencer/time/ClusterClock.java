@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.nunatak.protocol.ClockSettings;
 import org.nunatak.protocol.ClockState;
+import org.nunatak.protocol.LeaderMethods;
 
 /**
  * Assigns the times of one leadership's records: the median of the voters' clocks, but at least the
@@ -138,6 +139,11 @@ public final class ClusterClock {
     OptionalLong lastTimedPosition = steps.removeRevertedSteps();
     copySettings();
     return lastTimedPosition;
+  }
+
+  /** See {@link ClockState#revertedRanges}. */
+  public void recordRevertedRange(LeaderMethods.SnapshotRange range) {
+    state = state.withRevertedRange(range);
   }
 
   /** Prevents {@link #checkSteps} from reporting the period that a correction is about to cover. */

@@ -35,7 +35,9 @@ record BackupChain(ObjectStore store) {
         .orElse(0);
   }
 
-  /** Records that the manifest of backup {@code number} is stored, so that its loss leaves a trace. */
+  /**
+   * Records that the manifest of backup {@code number} is stored, so that its loss leaves a trace.
+   */
   void storeReceipt(int number) {
     store.createObject(getReceiptName(number), new byte[0]);
   }

@@ -1,13 +1,13 @@
 package org.nunatak.admin.backup;
 
-import java.util.stream.Collectors;
-import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.GraphSelection;

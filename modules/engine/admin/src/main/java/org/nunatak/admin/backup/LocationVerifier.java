@@ -22,7 +22,7 @@ record LocationVerifier(ObjectStore store) {
       var _ = archive.planLatest(store.toString());
     }
     return Stream.concat(
-chain.listIndexNames().stream(),
+            chain.listIndexNames().stream(),
             archive.listIds().stream().map(ArchiveRecord.Id::getObjectName))
         .toList();
   }

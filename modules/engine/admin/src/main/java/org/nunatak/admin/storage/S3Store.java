@@ -1,6 +1,5 @@
 package org.nunatak.admin.storage;
 
-import software.amazon.awssdk.utils.Md5Utils;
 import com.google.common.primitives.Longs;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -31,6 +30,7 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Objects in a bucket of S3-compatible storage that supports conditional writes. An object is
@@ -51,7 +51,16 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
 
   /** These have one of those statuses too, but say nothing about the feature. */
   private static final Set<String> TRANSIENT_ERROR_CODES =
-      Set.of("BadDigest", "ExpiredToken", "IncompleteBody", "InvalidAccessKeyId", "InvalidToken", "RequestTimeout", "RequestTimeTooSkewed", "SignatureDoesNotMatch", "TokenRefreshRequired");
+      Set.of(
+          "BadDigest",
+          "ExpiredToken",
+          "IncompleteBody",
+          "InvalidAccessKeyId",
+          "InvalidToken",
+          "RequestTimeout",
+          "RequestTimeTooSkewed",
+          "SignatureDoesNotMatch",
+          "TokenRefreshRequired");
 
   private static final String OTHER_ENTITY_TAG = '"' + "0".repeat(32) + '"';
 
@@ -112,7 +121,8 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
   }
 
   private static boolean isRefusal(S3Exception response) {
-    String errorCode = response.awsErrorDetails() == null ? null : response.awsErrorDetails().errorCode();
+    String errorCode =
+        response.awsErrorDetails() == null ? null : response.awsErrorDetails().errorCode();
     return REFUSAL_STATUSES.contains(response.statusCode())
         && (errorCode == null || !TRANSIENT_ERROR_CODES.contains(errorCode));
   }
@@ -285,7 +295,9 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
             PRECONDITION_FAILED,
             () ->
                 client.putObject(
-                    request -> condition.accept(request.bucket(bucket).key(toKey(name)).contentMD5(checksum)),
+                    request ->
+                        condition.accept(
+                            request.bucket(bucket).key(toKey(name)).contentMD5(checksum)),
                     RequestBody.fromBytes(contents)));
     if (response.isPresent() && response.get().eTag() == null && getSize(name) != contents.length) {
       throw createFailure("the write of %s returned no ETag, and was not stored".formatted(name));

@@ -150,7 +150,8 @@ class S3StoreTest {
   void takesNoExpiredTokenForAMissingFeature() throws IOException {
     String expiry = formatResponse(400, "<Error><Code>ExpiredToken</Code></Error>");
     ObjectStore store =
-        startServer(request -> request.contains("If-Match") || request.contains("-copy") ? expiry : SUCCESS);
+        startServer(request ->
+            request.contains("If-Match") || request.contains("-copy") ? expiry : SUCCESS);
     assertUnavailable(() -> store.probeDependentWrites("probe-"));
     assertUnavailable(() -> store.probeCopies("probe-"));
   }
@@ -159,7 +160,9 @@ class S3StoreTest {
   void sendsTheChecksumThatObjectLockRequires() throws IOException {
     ObjectStore store =
         startServer(request ->
-            request.contains("Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==") ? SUCCESS : formatResponse(400, ""));
+            request.contains("Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==")
+                ? SUCCESS
+                : formatResponse(400, ""));
     assertThat(store.createObject("a", new byte[0])).isTrue();
   }
 

@@ -1,7 +1,5 @@
 package org.nunatak.load.parse;
 
-import org.nunatak.term.TermBytes;
-import java.nio.charset.StandardCharsets;
 import static java.util.Objects.requireNonNull;
 import static org.nunatak.load.parse.LineTermScanner.createMismatch;
 import static org.nunatak.load.parse.TextScanner.isLineEnd;
@@ -9,10 +7,12 @@ import static org.nunatak.load.parse.TextScanner.isLineEnd;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.term.TermBatchBuilder;
+import org.nunatak.term.TermBytes;
 
 /** Parses N-Triples and N-Quads. */
 final class LineParser {
@@ -120,7 +120,9 @@ final class LineParser {
   /** Returns the index of the line end. */
   private int parseLine(byte[] data, int start) throws LineSyntaxException {
     int index = scanner.findToken(data, start);
-    if (data[index] == 'V' && acceptsVersion && Arrays.equals(data, index, index + VERSION.length, VERSION, 0, VERSION.length)) {
+    if (data[index] == 'V'
+        && acceptsVersion
+        && Arrays.equals(data, index, index + VERSION.length, VERSION, 0, VERSION.length)) {
       index = scanner.findToken(data, skipVersion(data, index + VERSION.length));
     } else if (!isLineEnd(data[index]) && data[index] != '#') {
       index = scanner.findToken(data, rowParser.parseRow(data, index));
@@ -143,7 +145,8 @@ final class LineParser {
     int termCount = terms.getCount();
     int end = scanner.readLiteral(data, index);
     if (terms.getData()[terms.getStart(termCount)] != TermBytes.STRING) {
-      throw new LineSyntaxException(index, "expected a string without a language or datatype after VERSION");
+      throw new LineSyntaxException(
+          index, "expected a string without a language or datatype after VERSION");
     }
     terms.truncate(termCount);
     return end;

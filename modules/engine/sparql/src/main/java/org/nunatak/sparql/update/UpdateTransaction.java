@@ -1,6 +1,5 @@
 package org.nunatak.sparql.update;
 
-import org.nunatak.gateway.commit.ReadKeys;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.commit.ConflictRetry;
+import org.nunatak.gateway.commit.ReadKeys;
 import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.commit.UpdateChain;
@@ -559,12 +559,16 @@ final class UpdateTransaction implements AutoCloseable {
     options.deadline().checkActive();
     ReadRecorder.Reads reads = readRecorder.getReads();
     ReadSet readSet =
-        createReadSet(templateWriter.internTerms(reads.terms(), reads.patterns()), readRecorder.getKeys(reads), retry);
+        createReadSet(
+            templateWriter.internTerms(reads.terms(), reads.patterns()),
+            readRecorder.getKeys(reads),
+            retry);
     return changes.commitInBulk(dictionary, getBaseSnapshot(), readSet, digest.getKey(), options);
   }
 
   /** A request that names its snapshot asks for a conflict if anything that it read has changed. */
-  private @Nullable ReadSet createReadSet(long[] patterns, @Nullable ReadKeys keys, @Nullable ConflictRetry retry) {
+  private @Nullable ReadSet createReadSet(
+      long[] patterns, @Nullable ReadKeys keys, @Nullable ConflictRetry retry) {
     boolean isSnapshotFixed = options.snapshot().isPresent();
     return patterns.length == 0
         ? null
@@ -572,7 +576,8 @@ final class UpdateTransaction implements AutoCloseable {
             getBaseSnapshot(),
             patterns,
             isSnapshotFixed ? null : retry,
-            options.access().readable(), keys);
+            options.access().readable(),
+            keys);
   }
 
   private long getBaseSnapshot() {

@@ -1,4 +1,4 @@
-"""An archive that starts after the log has released a clock's return does not record it."""
+"""An archive that starts after the log has released a clock's return still records it."""
 
 import time
 
@@ -21,7 +21,6 @@ def start_second_archive(node: Node, location: str) -> None:
 
 
 def run_test(harness: Harness) -> None:
-    # With the default retention, the second archive records the return, and the restore gets 400.
     check_restore_within_step(
         harness,
         sets_clock_back=True,
