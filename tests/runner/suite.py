@@ -125,8 +125,8 @@ def list_process_jobs() -> Iterator[Job]:
     """These jobs run at a higher priority than the others, since they assert real timeouts."""
     yield Job("process", "distribution", ["bin/build"], core_count=2, niceness=0)
     fault_command = """
-        dist/bin/nunatak verify --data-dir {tmp}/cluster --nodes 3 --duration 1 --seed 1 --port 7850
-        --faults kill,pause,wipe,rollback,damage_paused --server-option=--memory=512m
+        dist/bin/nunatak verify --data-dir {output}/cluster --nodes 3 --duration 1 --seed 1
+        --port 7850 --faults kill,pause,wipe,rollback,damage_paused --server-option=--memory=512m
     """.split()
     yield Job(
         "process",
