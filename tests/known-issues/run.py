@@ -28,6 +28,7 @@ CORES_PER_TEST = 4
 CLEANUP_TIMEOUT_SECONDS = 90
 ASSERTION_FAILURE_STATUS = 3
 SKIP_STATUS = 77
+LOG_TAIL_LINE_COUNT = 8
 IS_REQUIRED = bool(os.environ.get("NUNATAK_TEST_REQUIRE_PROCESS_TESTS"))
 REQUIRED_PROGRAMS = ["unshare", "ip"]
 UNSHARE_COMMAND = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
@@ -83,8 +84,17 @@ def run_in_namespaces(name: str, arguments: argparse.Namespace) -> int:
     return 0
 
 
+def read_log_tails(directory: Path) -> list[str]:
+    """Returns the last lines of each node's log, without the frames of stack traces."""
+    tail_lines = []
+    for path in sorted(directory.glob("*.log")):
+        lines = [line for line in path.read_text(errors="replace").splitlines() if line[:1].strip()]
+        tail_lines += [f"  {path.stem}: {line}" for line in lines[-LOG_TAIL_LINE_COUNT:]]
+    return tail_lines
+
+
 def run_isolated_test(name: str, arguments: argparse.Namespace) -> str:
-    """Returns the line that reports the result."""
+    """Returns the line that reports the result, and the ends of the logs if it is unexpected."""
     start_time = time.monotonic()
     with tempfile.TemporaryDirectory(prefix="nunatak-", ignore_cleanup_errors=True) as directory:
         command = [*UNSHARE_COMMAND, sys.executable, "-B", __file__, name]
@@ -102,6 +112,7 @@ def run_isolated_test(name: str, arguments: argparse.Namespace) -> str:
             )
         except subprocess.TimeoutExpired:
             return f"ERROR {name}: not finished within --timeout {arguments.timeout}"
+        log_tails = read_log_tails(Path(directory))
     label = f"{name} ({time.monotonic() - start_time:.0f} s)"
     must_pass = arguments.control or name in list_tests(FIXED_DIRECTORY)
     if process.returncode == 0:
@@ -110,7 +121,7 @@ def run_isolated_test(name: str, arguments: argparse.Namespace) -> str:
     if process.returncode == ASSERTION_FAILURE_STATUS:
         result = "FAIL " if must_pass else "XFAIL"
     last_line = process.stdout.strip().rpartition("\n")[2]
-    return f"{result} {label}: {last_line[:400]}"
+    return "\n".join([f"{result} {label}: {last_line[:400]}", *(log_tails if must_pass else [])])
 
 
 def main() -> int:
