@@ -19,7 +19,7 @@ It sends that with its statistics, once a second. The leader compares all delays
 - **A timer sees every pause; pings see a few.** With pauses of 30 ms for half of the time, one probe has a mean of 15 ms and a deviation of 26, so ten pings a second need many seconds.
   A late timer also counts the samples that it has missed, each with its own delay, or a long pause would count like a short one.
 - **The median of five windows of 400 ms**, so one collection of any length marks no node.
-- **The round trip** covers a slow network, which no timer sees. It is not sampled while the node's own traffic fills its link.
+- **The round trip** covers a slow network, which no timer sees. While either end's own traffic fills its link, the shortest round trip so far counts instead.
 - **Relative to the median, and bounded.** An overload of all nodes marks none. Slow, cold and unreachable nodes together are at most a third, for which a cluster is sized anyway; a tenth can be slow in any case.
   The first bound was a fifth. But on 12 real machines, 15 to 25% of the hosts were slow at a time, and two slow gateways of 42 at full weight get 5% of the queries and set the p99.
 - **A delay rises at once, and halves in 3 s.** An avoided node has less to do and looks faster, so it would otherwise oscillate.
@@ -75,6 +75,7 @@ with 2 ms of work instead of 5, which makes a speed about the share of CPU time 
 ## What failed
 
 - **An overloaded leader looked slow** in the simulation, because its pings queued behind its own packets, and it handed over. The real transport already reported such congestion; the simulated one now does too.
+- **Saturated links ended two leaderships** on real processes. A congested node only stopped sampling, so it kept a stale value, and the leader did not notice a link that a follower filled. The followers' delays in that comparison are now also their recent peaks.
 - **When all delays rise, the first nodes to report are slow for a second.** That changed relays for nothing, so a relay is replaced only below a speed of 0.6.
 
 ## What remains

@@ -14,6 +14,7 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -22,7 +23,10 @@ import org.nunatak.runtime.StoreException;
  */
 public final class PeerMonitor {
   /** {@code voterRoundTripNanos} is always 0; cluster version 5 encodes it. */
-  record PingResponse(long voterRoundTripNanos, long uptimeNanos) {}
+  record PingResponse(
+      long voterRoundTripNanos,
+      long uptimeNanos,
+      @Since(value = 6, ignorable = true) boolean isCongested) {}
 
   private static final RpcMethod<Empty, PingResponse> PING =
       RpcMethod.of("node.ping", Empty.class, PingResponse.class);
@@ -56,6 +60,7 @@ public final class PeerMonitor {
   private final Supplier<Duration> wakeUpDelay;
   private final AtomicLongArray roundTripNanos = new AtomicLongArray(ROUND_TRIP_SAMPLE_COUNT);
   private final AtomicLong roundTripCount = new AtomicLong();
+  private final AtomicLong shortestRoundTripNanos = new AtomicLong(Long.MAX_VALUE);
   private long nextNodeNumber;
   private int tickCount;
   private volatile List<Long> slowDiskNodeIds = List.of();
@@ -87,7 +92,10 @@ public final class PeerMonitor {
           Runnable::run,
           _ ->
               CompletableFuture.completedFuture(
-                  new PingResponse(/* voterRoundTripNanos= */ 0, loop.getNanoTime() - startNanos)));
+                  new PingResponse(
+                      /* voterRoundTripNanos= */ 0,
+                      loop.getNanoTime() - startNanos,
+                      transport.isCongested())));
     }
     transport.register(CONTROL_PING, Runnable::run, CompletableFuture::completedFuture);
     loop.schedule(TICK_INTERVAL, this::tick);
@@ -201,8 +209,7 @@ public final class PeerMonitor {
 
   private void measureOwnDelay(ClusterState state) {
     List<Peer> references = selectReferenceNodes(state);
-    // A link that this node's own traffic fills would be as slow on any other node.
-    if (!references.isEmpty() && !transport.isCongested()) {
+    if (!references.isEmpty()) {
       measureRoundTrip(references.get(Math.floorMod(tickCount++, references.size())));
     }
     long shortestNanos =
@@ -236,8 +243,12 @@ public final class PeerMonitor {
     transport
         .call(peer, LIVENESS_PING, Empty.INSTANCE, PING_TIMEOUT)
         .thenAccept(response -> {
+          long nanos = loop.getNanoTime() - sendNanos;
+          long idleNanos = shortestRoundTripNanos.accumulateAndGet(nanos, Math::min);
           int index = (int) (roundTripCount.getAndIncrement() % ROUND_TRIP_SAMPLE_COUNT);
-          roundTripNanos.set(index, loop.getNanoTime() - sendNanos);
+          // A link that the cluster's own traffic fills would be as slow on any other node.
+          roundTripNanos.set(
+              index, response.isCongested() || transport.isCongested() ? idleNanos : nanos);
           health.getPeer(peer.nodeId()).recordUptime(response.uptimeNanos());
         });
   }

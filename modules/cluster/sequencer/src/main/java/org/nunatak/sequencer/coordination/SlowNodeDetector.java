@@ -46,10 +46,9 @@ public final class SlowNodeDetector {
   /** A leader has more work than a follower, and a handover stalls all requests. */
   private static final int LEADER_DELAY_RATIO = 2;
 
-  private static final long LEADER_MARGIN_NANOS = Duration.ofMillis(2).toNanos();
+  private static final double LEADER_MARGIN_NANOS = 2e6;
   private static final Duration SLOW_LEADER_TIMEOUT = Duration.ofMillis(1500);
 
-  private Map<Long, Long> reportedNanosByNode = Map.of();
   private Map<Long, Double> peakNanosByNode = Map.of();
   private Map<Long, Double> speedsBySlowNode;
   private Map<Long, Double> speedsByColdNode = Map.of();
@@ -72,7 +71,7 @@ public final class SlowNodeDetector {
       Map<Long, Long> delayNanosByNode, int reachableCount, int nodeCount, long nowNanos) {
     double decay = Math.pow(0.5, (double) (nowNanos - updateNanos) / DELAY_HALF_LIFE_NANOS);
     updateNanos = nowNanos;
-    reportedNanosByNode = delayNanosByNode;
+
     Map<Long, Double> peaks = new HashMap<>();
     delayNanosByNode.forEach((nodeId, nanos) ->
         peaks.put(
@@ -141,11 +140,11 @@ public final class SlowNodeDetector {
    * returns false until that has lasted as long again. Follows each {@link #updateDelays}.
    */
   public boolean checkLeaderSlowness(Duration leaderDelay, List<Long> followerIds) {
-    List<Long> followerNanos =
-        followerIds.stream().map(reportedNanosByNode::get).filter(Objects::nonNull).toList();
+    List<Double> followerNanos =
+        followerIds.stream().map(peakNanosByNode::get).filter(Objects::nonNull).toList();
     boolean isSlow =
         !followerNanos.isEmpty()
-            && leaderDelay.toNanos()
+            && (double) leaderDelay.toNanos()
                 > LEADER_DELAY_RATIO * findLowerMedian(followerNanos) + LEADER_MARGIN_NANOS;
     if (isSlow && updateNanos - fastLeaderNanos < SLOW_LEADER_TIMEOUT.toNanos()) {
       return false;

@@ -78,6 +78,8 @@ final class SlowNodeDetectorTest {
   void aLeaderIsSlowOnlyWhileItLastsAndHalfOfTheFollowersAreMuchFaster() {
     assertThat(checkLeader(30, 1, 20, 20, 20)).isFalse();
     assertThat(checkLeader(30, 1, 20, 20, 20)).isFalse();
+    // The second follower was as slow a moment ago, which is noise on a busy machine.
+    assertThat(checkLeader(30, 1, 2, 20, 20)).isFalse();
     assertThat(checkLeader(30, 1, 2, 20, 20)).isFalse();
     assertThat(checkLeader(30, 1, 2, 20, 20)).isTrue();
     assertThat(checkLeader(30, 1, 2, 20, 20)).isFalse();
