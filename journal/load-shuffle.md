@@ -52,3 +52,13 @@ otherwise another session's copy of such a statement would get a new version in 
 
 `DROP`, `CLEAR`, `ADD`, `COPY` and `MOVE` use the same workers. The update only records the transfer and its read, and the workers run at its commit, so that its own node can still do the work if one is lost.
 A graph counts as large if it lies in three ranges, which needs no read.
+
+## Merging hundreds of runs
+
+At 12 billion triples a node has about 400 runs per order. CPU ns per row of `SegmentReader` on 3 million random rows, the best of five passes on a busy machine:
+
+| Rows in sequence from one run | 1, of 38 runs | 8, of 38 | 1, of 400 | 8, of 400 | 64, of 400 |
+|---|---|---|---|---|---|
+| The binary heap of queries | 136 | 52 | 285 | 78 | 39 |
+| A tree of losers | 71 | 76 | 140 | 125 | 117 |
+| The same, with a runner-up after repeated wins. Chosen | 71 | 31 | 136 | 45 | 37 |

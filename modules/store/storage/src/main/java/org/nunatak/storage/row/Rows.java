@@ -50,11 +50,16 @@ public final class Rows {
 
   /** Returns whether the left row precedes the right one, by a subtraction without branches. */
   public static boolean isRowBefore(long[] left, int leftOffset, long[] right, int rightOffset) {
+    return computeBeforeMask(left, leftOffset, right, rightOffset) < 0;
+  }
+
+  /** Returns -1 if {@link #isRowBefore}, or else 0. */
+  public static long computeBeforeMask(long[] left, int leftOffset, long[] right, int rightOffset) {
     long difference = right[rightOffset + VERSION_COLUMN] - left[leftOffset + VERSION_COLUMN];
     difference = left[leftOffset + 3] - right[rightOffset + 3] + (difference >> 63);
     difference = left[leftOffset + 2] - right[rightOffset + 2] + (difference >> 63);
     difference = left[leftOffset + 1] - right[rightOffset + 1] + (difference >> 63);
-    return left[leftOffset] - right[rightOffset] + (difference >> 63) < 0;
+    return (left[leftOffset] - right[rightOffset] + (difference >> 63)) >> 63;
   }
 
   public static void copyKey(long[] source, int sourceOffset, long[] target, int targetOffset) {
