@@ -380,8 +380,8 @@ public final class QueryEngine implements AutoCloseable {
   @VisibleForTesting
   PlannedQuery planQuery(PreparedQuery query, QueryRequest request, NestedRunner runner) {
     Bindings bindings = bindRequest(query, request);
-    if (!bindings.source().isLocal()) {
-      QueryTrees trees =
+    // An overlay reads no stars.
+ if (!bindings.source().isLocal() && request.overlay() == null) { QueryTrees trees =
           query.getTrees(operand -> TermIds.isLiteral(bindings.getConstant(operand)));
       bindings.source().startFetch(trees.createTasks(bindings.constants()));
     }

@@ -27,10 +27,7 @@ public final class OverlaySource implements StatementSource {
     return new OverlayReader(base.openReader(order), overlay.getChanges(order));
   }
 
-  @Override
-  public void startFetch(List<FetchTree.Task> tasks) {
-    base.startFetch(tasks);
-  }
+
 
   @Override
   public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
