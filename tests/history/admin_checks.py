@@ -4,7 +4,7 @@ import heapq
 import json
 import math
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Generic, TypeVar
 
@@ -121,8 +121,12 @@ def list_role_observations(history: History, user: str) -> list[Observation[Role
             observations.append(Observation(query.exchange, partial(explains_rows, history, query)))
     for write in history.select_requests(Write):
         if write.user == user and write.marker:
+            # A retry with a key may return the outcome of any earlier attempt.
             observations += [
-                Observation(each, partial(has_write_grant, write.marker[3], each.is_successful()))
+                Observation(
+                    replace(each, start=write.attempts[0].start) if write.key else each,
+                    partial(has_write_grant, write.marker[3], each.is_successful()),
+                )
                 for each in write.attempts
                 if each.is_successful() or each.status == 403
             ]

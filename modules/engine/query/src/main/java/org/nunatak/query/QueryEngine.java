@@ -381,7 +381,8 @@ public final class QueryEngine implements AutoCloseable {
   PlannedQuery planQuery(PreparedQuery query, QueryRequest request, NestedRunner runner) {
     Bindings bindings = bindRequest(query, request);
     // An overlay reads no stars.
- if (!bindings.source().isLocal() && request.overlay() == null) { QueryTrees trees =
+    if (!bindings.source().isLocal() && request.overlay() == null) {
+      QueryTrees trees =
           query.getTrees(operand -> TermIds.isLiteral(bindings.getConstant(operand)));
       bindings.source().startFetch(trees.createTasks(bindings.constants()));
     }

@@ -27,8 +27,6 @@ public final class OverlaySource implements StatementSource {
     return new OverlayReader(base.openReader(order), overlay.getChanges(order));
   }
 
-
-
   @Override
   public long[] estimateRowCounts(IndexOrder order, Prefixes prefixes) {
     return base.estimateRowCounts(order, prefixes);
