@@ -6,7 +6,7 @@ No log of such a run was kept, so its phases are not known. The figures below ar
 
 **Limit.** All jobs together use 270 CPU minutes, which is 8.4 minutes on 32 cores.
 
-All measurements shared the machine with other work, at a load average of 100 to 210. CPU times carry over to an idle machine; wall times do not.
+All measurements shared the machine with other work, at a load average of 100 to 375. CPU times carry over to an idle machine; wall times do not.
 
 ## Where the time goes
 
@@ -16,13 +16,16 @@ One run of the queue. CPU time was sampled from `/proc` every 0.4 s, for all pro
 |---|---|---|---|
 | `cli`, whose tests start nodes as processes | 48 | 57 | `UpgradeTest`, 1,660 |
 | Process tests and the fault run | 56 | 50 | The fault run, 437 |
-| `cluster-simulation` | 77 | 43 | `ClusterSimulationTest`, 380 |
-| `sparql` | 52 | 37 | `DifferentialTest`, 1,100 |
+| `cluster-simulation` | 77 | 43 | `ClusterSimulationTest`, 400 |
+| `sparql` | 52 | 37 | `DifferentialTest`, 1,170 |
 | `server` | 69 | 23 | `WebPageTest`, 99 |
 | Static checks | 71 | 13 | |
 | All others | 249 | 47 | `BalancerTest`, 550 |
 
 The compilation before them takes 31 s, or 132 s with an empty Maven repository on the loaded machine.
+
+That run took 28.8 minutes. A second one, after sharding and with 104 more tests, took 28.5 minutes and 326 CPU minutes, and had 7 cores for part of the time.
+**No run on an idle machine has been timed.** The weights and durations of the jobs predict 11 to 13 minutes there. The jobs of `--quick` used 77 CPU minutes, which predicts 3 to 4 minutes.
 
 ## Options
 
@@ -51,7 +54,7 @@ A JVM per class repeats the warm-up, but isolates the classes and needs no group
 | `BalancerTest` | 214 | | 550 |
 
 So C1 is the default, and ten classes get the late C2. Nodes that run as processes keep the product's options.
-Splitting has a price: `DifferentialTest` uses 805 CPU seconds in one JVM and 1,100 in nine.
+Splitting has a price: `DifferentialTest` uses 805 CPU seconds in one JVM and 1,170 in nine.
 
 `UpgradeTest` and six other classes are split by method, and four parameterized methods by invocation. JUnit's parallel execution would be simpler, but tests that choose free ports would race in one network namespace.
 
@@ -69,6 +72,16 @@ Splitting has a price: `DifferentialTest` uses 805 CPU seconds in one JVM and 1,
 | `test_long_list_timeout` | [A bug](bugs/new-translation-ignores-timeout.md): passes over the list without a check of the deadline | Fixed |
 | `test_saturated_link_election`, `test_stalled_reads` | Each failed once, at low priority under a load of 200, by a leader's timeout and by a query's timeout of 2 s. Starvation is likely, but not proven | Process tests have the highest priority, and these two and the previous one reserve six cores |
 | `SmallHeapTest.storesConcurrentUploadsOfLiteralsAtTheTermLimit` | It failed once under the same conditions: a node lost contact with its majority | The `cli` tests have a higher priority than other classes |
+
+In the second run, at a load of 200 to 375, nine jobs failed without a deterministic cause. None was changed:
+
+| Job | Failure | Finding |
+|---|---|---|
+| The fault run | A node did not scrub its files within 180 s; no violation | The scrub is paced by the wall time of its tasks. The same damage, injected by hand, was repaired in seconds |
+| `test_declared_copy` | The copy's process exited at its start | **Unknown**, and no timeout. Four more runs passed. A failure now prints the ends of the nodes' logs |
+| `BulkLoadTest.aReplacementStartsAgainIfTheEditsExceedItsCorrection` | The second edit committed before the load | **Unknown** |
+| `test_saturated_link_election` | A leadership ended, also as `slow_leader` | It failed three times at a load of 200 or more, and passed twice |
+| `test_delayed_s3_export_requests`, `WebPageTest`, `AdminCommandsTest`, two of `DifferentialTest` | Timeouts, or an unreachable replica | Starvation is likely. The one that hit the job's timeout was not repeated |
 
 ## What remains
 
