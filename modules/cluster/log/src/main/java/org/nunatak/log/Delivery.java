@@ -26,7 +26,7 @@ final class Delivery {
       isBusy = true;
       List<Entry> entries = store.readCachedBatch(position, store.getCommitPosition());
       if (entries == null) {
-        store.loadBatch(position, store.getCommitPosition(), this::deliverBatch);
+        store.loadBatch(position, store.getCommitPosition(), Integer.MAX_VALUE, this::deliverBatch);
       } else {
         deliverBatch(entries);
       }

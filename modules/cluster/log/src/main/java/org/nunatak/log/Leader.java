@@ -22,6 +22,9 @@ final class Leader {
 
   private static final long EPOCHS_PER_REPLICATOR = 1L << 32;
 
+  /** Sending this delays a round by about a millisecond. */
+  private static final int MIN_CATCH_UP_BATCH_BYTES = 96 << 10;
+
   private final LogStore store;
   private final RaftTransport raftTransport;
   private final EventLoop loop;
@@ -36,6 +39,7 @@ final class Leader {
   private long targetAgeTicks;
   private long replicatorCount;
   private long previousTickCommitPosition;
+  private long tickAppendedBytes;
   private boolean isSendScheduled;
   private boolean isStopped;
 
@@ -65,6 +69,7 @@ final class Leader {
     if (!isIdle()) {
       pacer.recordOverlap();
     }
+    tickAppendedBytes += payload.length;
     store.stageEntry(
         Entry.create(position, store.getTerm(), outline.getLastHash(), payload, voters));
     scheduleSend();
@@ -106,6 +111,7 @@ final class Leader {
 
   void handleTick() {
     replicators.values().forEach(Replicator::handleTick);
+    limitCatchUps();
     targetAgeTicks++;
     changeVoters();
     sendHeartbeats();
@@ -162,6 +168,21 @@ final class Leader {
     isStopped = true;
     store.writeStagedEntries();
     replicators.values().forEach(Replicator::stop);
+  }
+
+  /**
+   * While a large cluster commits without a follower, that follower's backlog must not fill the
+   * leader's link. It still gets the entries of a tick twice per round trip, so it does catch up.
+   */
+  private void limitCatchUps() {
+    boolean isCommitting =
+        pacer.defersCommitNotices() && store.getCommitPosition() > previousTickCommitPosition;
+    int batchBytes = Math.clamp(tickAppendedBytes, MIN_CATCH_UP_BATCH_BYTES, Integer.MAX_VALUE);
+    tickAppendedBytes = 0;
+    replicators
+        .values()
+        .forEach(replicator ->
+            replicator.limitCatchUp(isCommitting ? previousTickCommitPosition : 0, batchBytes));
   }
 
   private Voters getVoters() {

@@ -286,13 +286,18 @@ final class LogStore {
 
   /** Returns one batch from {@code position}, or null if that entry is only on disk. */
   @Nullable List<Entry> readCachedBatch(long position, long lastPosition) {
-    return cache.readEntries(position, lastPosition, options.batchBytes());
+    return readCachedBatch(position, lastPosition, Integer.MAX_VALUE);
+  }
+
+  @Nullable List<Entry> readCachedBatch(long position, long lastPosition, int byteLimit) {
+    return cache.readEntries(position, lastPosition, Math.min(byteLimit, options.batchBytes()));
   }
 
   /** Reads one batch off the loop and passes it to {@code callback}; it is empty if released. */
-  void loadBatch(long position, long lastPosition, Consumer<List<Entry>> callback) {
+  void loadBatch(long position, long lastPosition, int byteLimit, Consumer<List<Entry>> callback) {
     ioExecutor.execute(() -> {
-      List<Entry> entries = readEntries(position, lastPosition, options.batchBytes());
+      List<Entry> entries =
+          readEntries(position, lastPosition, Math.min(byteLimit, options.batchBytes()));
       loop.execute(() -> callback.accept(entries));
     });
   }

@@ -13,6 +13,7 @@ import org.nunatak.rpc.Peer;
  */
 final class Replicator {
   private static final int MAX_IN_FLIGHT_APPENDS = 8;
+  private static final int CATCH_UP_IN_FLIGHT_APPENDS = 2;
 
   /** Appends are repeated only if they arrive more slowly than this, which is 320 KiB/s. */
   private static final int MIN_BYTES_PER_TICK = 16 << 10;
@@ -28,6 +29,11 @@ final class Replicator {
 
   /** The appends that the follower has not synced. */
   private final Deque<SentAppend> inFlightAppends = new ArrayDeque<>();
+
+  /** A follower that lacks this position gets at most two batches of this size at a time. */
+  private long catchUpPosition;
+
+  private int catchUpBatchBytes;
 
   private long epoch;
 
@@ -94,12 +100,19 @@ final class Replicator {
     return isAttached && isResponsive() && nextPosition > store.getOutline().getLastPosition();
   }
 
+  /** Limits what is in flight to a follower that lacks {@code position}, which may be 0. */
+  void limitCatchUp(long position, int batchBytes) {
+    catchUpPosition = position;
+    catchUpBatchBytes = batchBytes;
+  }
+
   /** Sends the entries that the window allows. */
   void sendAppends() {
     LogOutline outline = store.getOutline();
     while (canSendAppend() && nextPosition <= getLastPosition()) {
       nextPosition = Math.max(nextPosition, outline.getBasePosition() + 1);
-      List<Entry> entries = store.readCachedBatch(nextPosition, getLastPosition());
+      List<Entry> entries =
+          store.readCachedBatch(nextPosition, getLastPosition(), getBatchByteLimit());
       if (entries == null) {
         loadAndSendBatch();
       } else if (!entries.getFirst().isLarge()) {
@@ -229,7 +242,15 @@ final class Replicator {
     return !isLoading
         && !isTransferring
         && !(isLastAppendLarge && !inFlightAppends.isEmpty())
-        && inFlightAppends.size() < (isAttached ? MAX_IN_FLIGHT_APPENDS : 1);
+        && inFlightAppends.size() < (isAttached ? getAppendLimit() : 1);
+  }
+
+  private int getAppendLimit() {
+    return nextPosition <= catchUpPosition ? CATCH_UP_IN_FLIGHT_APPENDS : MAX_IN_FLIGHT_APPENDS;
+  }
+
+  private int getBatchByteLimit() {
+    return nextPosition <= catchUpPosition ? catchUpBatchBytes : Integer.MAX_VALUE;
   }
 
   /**
@@ -241,6 +262,7 @@ final class Replicator {
     store.loadBatch(
         position,
         getLastPosition(),
+        getBatchByteLimit(),
         entries -> {
           isLoading = false;
           if (isStopped) {

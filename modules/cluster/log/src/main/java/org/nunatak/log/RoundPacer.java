@@ -15,10 +15,11 @@ final class RoundPacer {
   private static final long MAX_INTERVAL_NANOS = 2_000_000;
 
   /**
-   * Where rounds are spaced to save messages, one waits this many intervals for the commit of the
-   * previous one. It then announces that commit, and a slow leader sends fewer (journal/relays.md).
+   * Where rounds are spaced to save messages, one waits up to this many intervals for the commit of
+   * the previous one, which it then announces. A longer wait would add each stall of a follower to
+   * the delivery of the next round (journal/leader-peak.md).
    */
-  private static final int COMMIT_WAIT_FACTOR = 4;
+  private static final double COMMIT_WAIT_FACTOR = 1.5;
 
   /** Writers count as concurrent for this many rounds after one had to wait for another. */
   private static final int PACED_ROUND_COUNT = 4;
@@ -59,7 +60,9 @@ final class RoundPacer {
       return 0;
     }
     long overlapNanos =
-        defersCommitNotices() ? COMMIT_WAIT_FACTOR * intervalNanos : MAX_INTERVAL_NANOS;
+        defersCommitNotices()
+            ? (long) (COMMIT_WAIT_FACTOR * (double) intervalNanos)
+            : MAX_INTERVAL_NANOS;
     return roundStartNanos + (isIdle || hasNewCommit ? intervalNanos : overlapNanos) - nowNanos;
   }
 }

@@ -1,5 +1,6 @@
 package org.nunatak.clustersimulation;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -147,11 +148,21 @@ final class CommitPathBenchmark {
 
   private void restartZone() {
     crashedMembers.forEach(traffic.getContext().cluster()::startMember);
-    for (int step = 0; step < 10; step++) {
+    SimulatedNetwork network = traffic.getContext().simulation().getNetwork();
+    for (int step = 0; step < 6; step++) {
+      Map<String, Long> bytesBefore = network.getByteCounts();
       CommitTraffic.Result commits = traffic.runCommits(2000, Duration.ofMillis(500));
       System.out.printf(
-          "restart, step %d: mean %.1f p99 %.1f ms, %d refusals%n",
-          step, commits.getMeanMillis(), commits.getLatencyMillis(0.99), commits.refusalCount());
+          "restart, step %d: mean %.1f p99 %.1f ms, %d refusals; MB: %s%n",
+          step,
+          commits.getMeanMillis(),
+          commits.getLatencyMillis(0.99),
+          commits.refusalCount(),
+          Maps.filterValues(
+              Maps.transformValues(
+                  CommitTraffic.subtractCounts(network.getByteCounts(), bytesBefore),
+                  bytes -> bytes >> 20),
+              megabytes -> megabytes > 0));
     }
     members.addAll(crashedMembers);
   }

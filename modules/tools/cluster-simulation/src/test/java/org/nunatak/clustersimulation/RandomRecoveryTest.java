@@ -59,7 +59,23 @@ final class RandomRecoveryTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsWhatThePlanStates(long seed) {
-    context = RunContext.create(createScenario(seed), _ -> {});
+    checkRecovery(
+        createScenario(seed, ClusterSettings.DEFAULTS.relayThreshold(), List.of(3, 3, 6, 6, 6, 9)));
+  }
+
+  static LongStream listRelaySeeds() {
+    return LongStream.range(0, SEED_COUNT / 4);
+  }
+
+  /** The survivors may have tentative entries, also of a leadership that has ended. */
+  @ParameterizedTest
+  @MethodSource("listRelaySeeds")
+  void keepsWhatThePlanStatesWithRelays(long seed) {
+    checkRecovery(createScenario(seed, 6, List.of(9, 12)));
+  }
+
+  private void checkRecovery(Scenario scenario) {
+    context = RunContext.create(scenario, _ -> {});
     simulation = context.simulation();
     cluster = context.cluster();
     random = context.getRandom();
@@ -89,7 +105,7 @@ final class RandomRecoveryTest {
     checkNewCluster(plan);
   }
 
-  private static Scenario createScenario(long seed) {
+  private static Scenario createScenario(long seed, int relayThreshold, List<Integer> nodeCounts) {
     RandomGenerator random = new SplittableRandom(seed);
     ClusterSettings defaults = ClusterSettings.DEFAULTS;
     ClusterSettings settings =
@@ -104,11 +120,11 @@ final class RandomRecoveryTest {
             true,
             0,
             Choices.pick(random, List.of(32L << 10, 1L << 20)),
-            defaults.relayThreshold(),
+            relayThreshold,
             defaults.directRoundSize());
     return new Scenario(
         seed,
-        Choices.pick(random, List.of(3, 3, 6, 6, 6, 9)),
+        Choices.pick(random, nodeCounts),
         0,
         3,
         settings,
