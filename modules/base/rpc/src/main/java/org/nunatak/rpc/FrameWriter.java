@@ -68,11 +68,12 @@ final class FrameWriter {
 
   /**
    * Like {@link #addFrame}, but on the network thread the write follows the reads and tasks that
-   * are already due, so that all frames which they add share one system call.
+   * are already due, so that all frames which they add share one system call. The control thread,
+   * which orders all commits, leaves the writes of other traffic classes to their threads.
    */
   void addCoalescedFrame(MessageFrame frame) {
     Channel target = channel;
-    if (target == null || !target.eventLoop().inEventLoop()) {
+    if (target == null || !(target.eventLoop().inEventLoop() || NetworkThreads.isControlThread())) {
       addFrame(frame);
       return;
     }

@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 final class NetworkThreads implements AutoCloseable {
   private static final int CLOSE_TIMEOUT_SECONDS = 30;
 
+  private static final ThreadLocal<TrafficClass> THREAD_CLASS = new ThreadLocal<>();
+
   private final Map<TrafficClass, EventLoopGroup> groups = new EnumMap<>(TrafficClass.class);
 
   NetworkThreads() {
@@ -30,8 +32,13 @@ final class NetworkThreads implements AutoCloseable {
               factory,
               NioIoHandler.newFactory()));
       // Started now, the threads cannot inherit the class of a background sender.
-      getGroup(trafficClass).forEach(thread -> thread.execute(() -> {}));
+      getGroup(trafficClass)
+          .forEach(thread -> thread.execute(() -> THREAD_CLASS.set(trafficClass)));
     }
+  }
+
+  static boolean isControlThread() {
+    return THREAD_CLASS.get() == TrafficClass.CONTROL;
   }
 
   EventLoopGroup getGroup(TrafficClass trafficClass) {

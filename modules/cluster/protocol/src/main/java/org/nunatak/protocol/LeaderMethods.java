@@ -96,6 +96,14 @@ public final class LeaderMethods {
       RpcMethod.ofControl("leader.submit", Submission.class, Submission.Result.class)
           .withDeduplication();
 
+  /**
+   * Like {@link #SUBMIT}, from a relay. Commits are then frequent, so they have a connection whose
+   * socket, TLS and decoding the leader's control thread need not run. Needs cluster version 6.
+   */
+  public static final RpcMethod<Submission, Submission.Result> SUBMIT_RELAYED =
+      RpcMethod.of("leader.submitRelayed", Submission.class, Submission.Result.class)
+          .withDeduplication();
+
   public static final RpcMethod<OutcomeQuery, Submission.Result> FIND_OUTCOME =
       RpcMethod.ofControl("leader.findOutcome", OutcomeQuery.class, Submission.Result.class);
 

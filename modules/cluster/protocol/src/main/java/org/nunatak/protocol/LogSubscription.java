@@ -322,15 +322,17 @@ public final class LogSubscription {
     // A range has one replica per zone, so this also makes its replicas depend on different voters.
     voters.sort(
         Comparator.comparing((Peer voter) -> leaderTracker.getPeerHealth().isSlow(voter.nodeId()))
-            .thenComparing(voter -> !isInOwnZone(voter, cluster)));
+            .thenComparing(voter -> !isInOwnZone(voter, cluster))
+            .thenComparing(voter -> !cluster.isDedicatedVoter(voter.nodeId())));
     if (leader != null) {
-      // The leader has each entry earlier, but cannot serve all nodes of a large cluster, nor many
+      // The leader has each entry earlier, but cannot serve all nodes of a large cluster, nor all
       // relays while commits are frequent.
       boolean sparesLeader =
           isReplica
               ? leaderTracker.relaysLog()
               : leaderTracker.relaysCommits()
-                  && leaderTracker.getRelayCount() > cluster.getLogVoters().size();
+                  && (leaderTracker.getRelayCount() > cluster.getLogVoters().size()
+                      || !isInOwnZone(leader, cluster));
       voters.add(sparesLeader ? voters.size() : 0, leader);
     }
     if (cluster.getLogVoters().contains(self.nodeId())) {

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.nunatak.runtime.StoreException;
@@ -25,6 +27,7 @@ public final class RangeMap {
   private final Key[] starts;
   private final long lastEpoch;
   private final Supplier<Range[]> rangesByShard = Suppliers.memoize(this::findShardRanges);
+  private final Supplier<List<Range>> groupRanges = Suppliers.memoize(this::findGroupRanges);
   private final int[] firstIndexByKeyspace = new int[Keyspace.values().length + 1];
 
   /** Indexes {@code ranges}, which are sorted by keyspace and start key. */
@@ -49,6 +52,17 @@ public final class RangeMap {
   public List<Range> getRanges(Keyspace keyspace) {
     return ranges.subList(
         firstIndexByKeyspace[keyspace.ordinal()], firstIndexByKeyspace[keyspace.ordinal() + 1]);
+  }
+
+  /** Returns one range for each distinct set of voters. */
+  public List<Range> getGroupRanges() {
+    return groupRanges.get();
+  }
+
+  private List<Range> findGroupRanges() {
+    Map<List<Long>, Range> rangesByVoters = new LinkedHashMap<>();
+    ranges.forEach(range -> rangesByVoters.putIfAbsent(range.voters(), range));
+    return List.copyOf(rangesByVoters.values());
   }
 
   /** Returns the index in {@link #getRanges()} of the range that holds {@code key}. */

@@ -292,6 +292,12 @@ public final class Sequencer implements AutoCloseable {
     register(LeaderMethods.GET_STATUS, (leader, _) -> leader.getStatusCollector().getStatus());
     register(LeaderMethods.GET_SUMMARY, (leader, id) -> leader.getStatusCollector().getSummary(id));
     register(LeaderMethods.SUBMIT, this::submit);
+    transport.register(
+        LeaderMethods.SUBMIT_RELAYED,
+        Runnable::run,
+        request ->
+            CompletableFuture.completedFuture(request)
+                .thenComposeAsync(_ -> submit(getActiveLeadership(), request), loop));
     register(LeaderMethods.SUBMIT_BULK, this::submitBulk);
     register(
         LeaderMethods.RESERVE_PATTERNS,

@@ -27,6 +27,7 @@ final class StalledConnections {
           LeaderMethods.SUBMIT_BULK,
           LeaderMethods.SUBMIT_BULK,
           LeaderMethods.SUBMIT,
+          LeaderMethods.SUBMIT_RELAYED,
           LeaderMethods.REPORT_PROGRESS,
           LeaderMethods.PUT_JOB.rpcMethod(),
           LeaderMethods.SET_ACCESS_RULES.rpcMethod(),

@@ -43,7 +43,7 @@ record WriteGuard(LeaderContext context, AcknowledgementTracker acknowledgements
       TouchedRanges.find(record, context.getState().getRangeMap())
           .forEach(range -> checkDiskSpace(range.voters(), record, floor));
     }
-    if (!context.nodes().hasSilentNodes()) {
+    if (!context.nodes().hasUnavailableRanges()) {
       return;
     }
     for (Range range : TouchedRanges.find(record, context.getState().getRangeMap())) {

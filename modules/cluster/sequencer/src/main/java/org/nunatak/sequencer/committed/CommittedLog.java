@@ -1,5 +1,8 @@
 package org.nunatak.sequencer.committed;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +28,8 @@ public final class CommittedLog {
    */
   public record Head(long position, long hash, ClusterState state, @Nullable Lineage lineage) {}
 
+  private record AppendedPayload(long position, byte[] bytes, LogPayload payload) {}
+
   private final OutcomeTable outcomes = new OutcomeTable();
   private final ReplacementIndex replacements = new ReplacementIndex();
   private final LineageTracker lineages = new LineageTracker();
@@ -34,6 +39,9 @@ public final class CommittedLog {
 
   /** For each retained checkpoint, the value of {@link #deliveredBytes} before it. */
   private final NavigableMap<Long, Long> byteOffsetsByCheckpoint = new TreeMap<>();
+
+  /** The commits and terms that this node has appended as the leader, which it need not decode. */
+  private final Deque<AppendedPayload> appendedPayloads = new ArrayDeque<>();
 
   private long deliveredBytes;
   private long lastChangePosition;
@@ -64,7 +72,7 @@ public final class CommittedLog {
       hasTermWithoutRecord = false;
       lastRecordPosition = position;
       lastRecordHash = entry.hash();
-      LogPayload payload = LogPayload.CODEC.decode(entry.payload());
+      LogPayload payload = decodePayload(entry);
       if (payload instanceof LogPayload.AttributedRecord attributed) {
         times.addRecord(attributed, position, deliveredBytes);
       }
@@ -109,6 +117,25 @@ public final class CommittedLog {
               ? new Head(lastRecordPosition, lastRecordHash, state, head.lineage())
               : head;
     }
+  }
+
+  /**
+   * Records that the entry at {@code position} will probably be {@code payload}, as {@code bytes}.
+   */
+  public void expectPayload(long position, byte[] bytes, LogPayload payload) {
+    appendedPayloads.add(new AppendedPayload(position, bytes, payload));
+  }
+
+  private LogPayload decodePayload(LogEntry entry) {
+    while (!appendedPayloads.isEmpty()
+        && appendedPayloads.getFirst().position() <= entry.position()) {
+      AppendedPayload appended = appendedPayloads.removeFirst();
+      // Another leader may have replaced the entry.
+      if (Arrays.equals(appended.bytes(), entry.payload())) {
+        return appended.payload();
+      }
+    }
+    return LogPayload.CODEC.decode(entry.payload());
   }
 
   public Head getHead() {

@@ -4,12 +4,10 @@ import static org.nunatak.sequencer.time.ClusterClock.SKEW_LIMIT_MILLIS;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LogRecord;
-import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.sequencer.committed.HistoryServer;
@@ -103,10 +101,7 @@ public final class TimeCoordinator {
         .thenCompose(_ -> closeTime(epochMillis))
         .thenCompose(_ -> history.findSnapshot(epochMillis))
         .thenComposeAsync(
-            snapshot ->
-                acknowledgements
-                    .waitForDurability(new Submission.Committed(snapshot, null), List.of())
-                    .thenApply(_ -> snapshot),
+            snapshot -> acknowledgements.waitForVisibility(snapshot).thenApply(_ -> snapshot),
             context.loop());
   }
 

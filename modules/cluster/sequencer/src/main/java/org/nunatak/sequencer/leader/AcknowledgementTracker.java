@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Submission;
@@ -24,22 +26,35 @@ public final class AcknowledgementTracker {
   /** The gateway asks again after this time, so records on blocked ranges do not accumulate. */
   private static final Duration PENDING_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * With more pending records, each first waits for all ranges, which spares the leader a quarter
+   * of its admission. Their rounds then touch all ranges anyway.
+   */
+  private static final int BUSY_PENDING_COUNT = 256;
+
+  /** After this wait for all ranges, a record waits only for those that it touches. */
+  private static final Duration COMMON_WAIT_LIMIT = Duration.ofMillis(40);
+
   private static final class Pending {
     final Submission.Committed result;
     final long position;
-    final List<Range> ranges;
-    final long lastEpoch;
+    final Function<RangeMap, List<Range>> findRanges;
     final long startNanos;
     final CompletableFuture<Submission.Result> future = new CompletableFuture<>();
+
+    /** The touched ranges of the map with {@link #lastEpoch}, once they are needed. */
+    @Nullable List<Range> ranges;
+
+    long lastEpoch;
     int durableRangeCount;
     boolean isCommitted;
     long commitNanos;
 
-    Pending(Submission.Committed result, List<Range> ranges, long lastEpoch, long startNanos) {
+    Pending(
+        Submission.Committed result, Function<RangeMap, List<Range>> findRanges, long startNanos) {
       this.result = result;
       position = result.timestamp();
-      this.ranges = ranges;
-      this.lastEpoch = lastEpoch;
+      this.findRanges = findRanges;
       this.startNanos = startNanos;
     }
   }
@@ -70,14 +85,23 @@ public final class AcknowledgementTracker {
     return pending.size() >= PENDING_LIMIT;
   }
 
-  /** Waits for the record of {@code result}, which touches {@code ranges} of the latest map. */
+  /** Waits for the record of {@code result}, whose ranges in a map {@code findRanges} returns. */
   public CompletableFuture<Submission.Result> waitForDurability(
-      Submission.Committed result, List<Range> ranges) {
-    Pending entry =
-        new Pending(
-            result, ranges, nodes.getState().getRangeMap().getLastEpoch(), nodes.getNanoTime());
+      Submission.Committed result, Function<RangeMap, List<Range>> findRanges) {
+    return addPending(result, findRanges, pending.size() < BUSY_PENDING_COUNT);
+  }
+
+  private CompletableFuture<Submission.Result> addPending(
+      Submission.Committed result,
+      Function<RangeMap, List<Range>> findRanges,
+      boolean findsRangesNow) {
+    Pending entry = new Pending(result, findRanges, nodes.getNanoTime());
+    if (findsRangesNow) {
+      // Now the work overlaps the wait for the next round.
+      findTouchedRanges(entry, nodes.getState().getRangeMap());
+    }
     // A repeated submission can be durable already.
-    if (!tryAcknowledge(entry)) {
+    if (!tryAcknowledge(entry, -1, entry.startNanos)) {
       pending.add(entry);
     }
     if (!durablePositions.isEmpty()) {
@@ -88,13 +112,19 @@ public final class AcknowledgementTracker {
 
   /** Completes once every new snapshot includes {@code position}, which need touch no range. */
   public CompletableFuture<Empty> waitForVisibility(long position) {
-    return waitForDurability(new Submission.Committed(position, null), List.of())
+    return addPending(new Submission.Committed(position, null), _ -> List.of(), true)
         .thenApply(_ -> Empty.INSTANCE);
   }
 
   /** Acknowledges what has become durable. Called after each report and each log commit. */
   public void acknowledgeDurable() {
-    pending.removeIf(this::tryAcknowledge);
+    if (pending.isEmpty()) {
+      return;
+    }
+    long commonPosition =
+        nodes.findCommonAcknowledgeablePosition(committedLog.getHead().state().getRangeMap());
+    long nowNanos = nodes.getNanoTime();
+    pending.removeIf(entry -> tryAcknowledge(entry, commonPosition, nowNanos));
     durablePositions.clear();
   }
 
@@ -123,18 +153,18 @@ public final class AcknowledgementTracker {
     return position <= durablePositions.computeIfAbsent(range, nodes::findAcknowledgeablePosition);
   }
 
-  private boolean tryAcknowledge(Pending entry) {
-    CommittedLog.Head head = committedLog.getHead();
-    if (head.position() < entry.position) {
-      return false;
+  private static List<Range> findTouchedRanges(Pending entry, RangeMap rangeMap) {
+    if (entry.ranges == null) {
+      entry.ranges = entry.findRanges.apply(rangeMap);
+      entry.lastEpoch = rangeMap.getLastEpoch();
     }
-    if (!entry.isCommitted) {
-      entry.isCommitted = true;
-      entry.commitNanos = nodes.getNanoTime();
-    }
-    RangeMap currentMap = head.state().getRangeMap();
-    for (; entry.durableRangeCount < entry.ranges.size(); entry.durableRangeCount++) {
-      Range range = entry.ranges.get(entry.durableRangeCount);
+    return entry.ranges;
+  }
+
+  private boolean areTouchedRangesDurable(Pending entry, RangeMap currentMap) {
+    List<Range> ranges = findTouchedRanges(entry, currentMap);
+    for (; entry.durableRangeCount < ranges.size(); entry.durableRangeCount++) {
+      Range range = ranges.get(entry.durableRangeCount);
       boolean isDurable =
           currentMap.getLastEpoch() == entry.lastEpoch
               ? isDurable(range, entry.position)
@@ -144,11 +174,28 @@ public final class AcknowledgementTracker {
         return false;
       }
     }
-    if (!issuer.tryAdvance(entry.position)) {
+    return true;
+  }
+
+  /** {@code commonPosition} is durable on all ranges. */
+  private boolean tryAcknowledge(Pending entry, long commonPosition, long nowNanos) {
+    CommittedLog.Head head = committedLog.getHead();
+    if (head.position() < entry.position) {
+      return false;
+    }
+    if (!entry.isCommitted) {
+      entry.isCommitted = true;
+      entry.commitNanos = nowNanos;
+    }
+    boolean isDurable =
+        entry.position <= commonPosition
+            || ((entry.ranges != null || nowNanos - entry.commitNanos > COMMON_WAIT_LIMIT.toNanos())
+                && areTouchedRangesDurable(entry, head.state().getRangeMap()));
+    if (!isDurable || !issuer.tryAdvance(entry.position)) {
       return false;
     }
     timer.recordPhase(CommitTimer.Phase.REPLICATION, entry.commitNanos - entry.startNanos);
-    timer.recordPhase(CommitTimer.Phase.DELIVERY, nodes.getNanoTime() - entry.commitNanos);
+    timer.recordPhase(CommitTimer.Phase.DELIVERY, nowNanos - entry.commitNanos);
     entry.future.complete(entry.result);
     return true;
   }

@@ -25,9 +25,13 @@ import org.nunatak.sequencer.time.ClusterClock;
 public final class LogAppender {
   private static final long UNCOMMITTED_BYTE_LIMIT = 64L << 20;
 
+  /** Larger records would occupy the heap twice until their commit. */
+  private static final int EXPECTED_PAYLOAD_BYTE_LIMIT = 4 << 10;
+
   private record Uncommitted(long position, int byteCount, @Nullable TransactionId id) {}
 
   private final ReplicatedLog log;
+  private final CommittedLog committedLog;
   private final ClusterClock clock;
   private final PositionWaiters commitWaiters = new PositionWaiters();
   private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
@@ -42,6 +46,7 @@ public final class LogAppender {
 
   public LogAppender(ReplicatedLog log, CommittedLog committedLog, ClusterClock clock) {
     this.log = log;
+    this.committedLog = committedLog;
     this.clock = clock;
     appendedClockState = clock.getState();
     CommittedLog.Head head = committedLog.getHead();
@@ -108,6 +113,10 @@ public final class LogAppender {
             .getClusterVersion();
     byte[] payload = LogPayload.CODEC.encodeChunks(content, version).toByteArray();
     lastPosition = log.append(payload);
+    if (payload.length <= EXPECTED_PAYLOAD_BYTE_LIMIT
+        && (record instanceof LogRecord.Commit || record instanceof LogRecord.Intern)) {
+      committedLog.expectPayload(lastPosition, payload, content);
+    }
     diskSpace.addRecord(record, lastPosition);
     state = state.apply(record, lastPosition);
 

@@ -19,6 +19,7 @@ import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.NodeStatistics;
 import org.nunatak.protocol.ProgressReport;
 import org.nunatak.protocol.Range;
+import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.DiskAccount;
@@ -264,8 +265,10 @@ public final class NodeTracker implements ClusterObservation {
     return getState().getNodes().size() - silentNodeIds.size();
   }
 
-  public boolean hasSilentNodes() {
-    return !silentNodeIds.isEmpty();
+  /** Returns whether any range is known to lack a majority. */
+  public boolean hasUnavailableRanges() {
+    return !silentNodeIds.isEmpty()
+        && !getState().getRangeMap().getGroupRanges().stream().allMatch(this::isAvailable);
   }
 
   /** Returns whether {@code range} is not known to lack a majority. */
@@ -295,7 +298,7 @@ public final class NodeTracker implements ClusterObservation {
 
   /** Returns whether a majority of the voters has fsynced the range up to {@code position}. */
   public boolean isDurable(Range range, long position) {
-    return position <= findMajorityPosition(range, 0);
+    return position <= findMajorityPosition(range, 0, true);
   }
 
   /**
@@ -303,7 +306,19 @@ public final class NodeTracker implements ClusterObservation {
    * Tentative copies count as far as the {@link CommitMarkers} have come.
    */
   long findAcknowledgeablePosition(Range range) {
-    return findMajorityPosition(range, markers.getPosition());
+    return findMajorityPosition(range, markers.getPosition(), true);
+  }
+
+  /**
+   * Returns a lower bound of {@link #findAcknowledgeablePosition} for all ranges of {@code
+   * rangeMap}.
+   */
+  long findCommonAcknowledgeablePosition(RangeMap rangeMap) {
+    long position = Long.MAX_VALUE;
+    for (Range range : rangeMap.getGroupRanges()) {
+      position = Math.min(position, findMajorityPosition(range, markers.getPosition(), false));
+    }
+    return position;
   }
 
   /** The tentative copies of another leadership may be of entries that this one has replaced. */
@@ -314,12 +329,13 @@ public final class NodeTracker implements ClusterObservation {
         : progress.durablePosition();
   }
 
-  private long findMajorityPosition(Range range, long tentativeLimit) {
+  /** Unless {@code isForSpan}, the result holds for all ranges with the voters of {@code range}. */
+  private long findMajorityPosition(Range range, long tentativeLimit, boolean isForSpan) {
     long[] positions = new long[range.voters().size()];
     for (int index = 0; index < positions.length; index++) {
       ProgressReport progress = progressByNode.get(range.voters().get(index));
       positions[index] =
-          progress == null
+          progress == null || (!isForSpan && !progress.gaps().isEmpty())
               ? -1
               : progress.findCompletePosition(
                   range.span(), findSyncedPosition(progress, tentativeLimit));

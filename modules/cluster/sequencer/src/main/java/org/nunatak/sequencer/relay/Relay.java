@@ -17,6 +17,7 @@ import org.nunatak.protocol.ProgressReport;
 import org.nunatak.protocol.RelayMethods;
 import org.nunatak.protocol.Submission;
 import org.nunatak.rpc.Peer;
+import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Cancellable;
 import org.nunatak.runtime.Empty;
@@ -132,6 +133,10 @@ public final class Relay {
   private void flushMessages() {
     cancelFlushTimer();
     Peer leader = leaderTracker.getLeader();
+    RpcMethod<Submission, Submission.Result> method =
+        transport.getClusterVersion().getActiveVersion() >= 6
+            ? LeaderMethods.SUBMIT_RELAYED
+            : LeaderMethods.SUBMIT;
     for (HeldSubmission held = submissions.poll(); held != null; held = submissions.poll()) {
       if (leader == null) {
         held.result()
@@ -139,8 +144,7 @@ public final class Relay {
                 new StoreException(StoreException.Code.WRONG_NODE, "the relay has no leader"));
       } else {
         Futures.forward(
-            transport.call(leader, LeaderMethods.SUBMIT, held.submission(), SUBMISSION_TIMEOUT),
-            held.result());
+            transport.call(leader, method, held.submission(), SUBMISSION_TIMEOUT), held.result());
       }
     }
     LeaderMethods.GroupProgress progress = new LeaderMethods.GroupProgress(reports.removeReports());

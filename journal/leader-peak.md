@@ -1,0 +1,61 @@
+# The leader at the peak, and a zone that fails or returns
+
+## Problem
+
+On 48 machines with [tentative delivery](tentative-delivery.md), commits peaked at 9,400/s while 74% of the cores were idle. Replication took 56 ms and delivery 81.
+
+| Cores of the control thread | 2,000 commits/s, working day | The peak |
+|---|---|---|
+| Leader | 0.57 | **0.94** |
+| Relay; its threads that filter | 0.30; 0 | 0.35; 0.57 |
+| Follower | 0.15 | 0.17 |
+
+So the leader's thread takes about 100 us per commit, and 20,000/s need under 50. It sent 40 MB/s, four copies of the log to the followers and three to the relays, and received 11.
+Our first guess was the tunnel or a congestion window, but bare round trips from that machine stayed at 3 ms.
+
+In a profile of the simulation, which has no sockets, the touched ranges were 23% of admission, the window of changes 17%, the terms' windows and filter 25%, and encoding 13%. Acknowledgement added a fifth.
+
+## Changes for the peak
+
+**The gains are estimates from those shares.** The simulation charges nothing for computing.
+
+| Change | Share of the thread |
+|---|---|
+| Relays pass submissions on over the interactive connection, whose threads decrypt and decode them, and encrypt the answers. The control thread never writes another class's socket | 20% |
+| While commits are relayed, only the relay of the leader's zone reads from the leader. The others each read from their zone's follower, so no follower delays two of them | 10% |
+| With 256 pending commits, a commit waits for all replica groups, and finds its touched ranges only after 40 ms. One position per pass then acknowledges most commits | 12% |
+| The leader does not decode the commits and terms that it has appended | 4% |
+
+An [earlier thread for all submissions](leader-load.md#each-change-by-itself) cost 1 ms at 2,000/s and gained nothing on one machine. This one is used only above 3,500 commits/s.
+
+## A zone down
+
+`CommitPathBenchmark 48 costly-packets old-terms:6 stalls:28`, 2,000 commits/s and 4,000 snapshots/s; 2 s each, of one seed. Without a zone, the log needs a follower that stores ranges, and so stalls.
+
+| Mean; p99 in ms | All zones | One zone down | Verdict |
+|---|---|---|---|
+| A round waits up to 4 intervals for the previous one's commit | 35.6; 64 | 52.3; 110 and 54.2; 99 | Long rounds also made commits go through the relays |
+| Up to 1.5 intervals | 35.7; 65 | 47.7; 83 and 47.2; 80 | Kept. 1% more packets, and 10% with a zone down |
+
+These had 12 new terms and no filter; they are changes of the mean.
+
+| Tried | All zones | One zone down |
+|---|---|---|
+| Rounds never wait for the previous commit | -0.3, for 10% more packets | -10, like the wait of 1.5 intervals |
+| Relays forward late reports after a sixteenth of a round | 0 | +4 |
+| Two dedicated relays in place of those and a storage node | | +1 |
+| No wait for the snapshot delegates, as a bound | 0 | -1 |
+
+While any node was silent, the leader also found the touched ranges of each commit three times. It now does so only if a range lacks its majority.
+
+## A zone that returns
+
+The leader sent each returning voter its backlog in eight batches of 1 MB at a time, ahead of the rounds. After an outage of 12 s, commits took a mean of 184 to 200 ms for half a second, and that grew with the outage.
+While a large cluster commits, a follower that is a tick behind now gets two batches of 96 kB at a time, or of the last tick's bytes if those are more.
+The first half seconds then took 46, 45 and 38 ms, against 47 with the zone down. The returning members' fetches, 60 MB/s from the followers, are not limited.
+
+## What remains
+
+- The four copies for the followers are still encoded, encrypted and written by the control thread. Several network threads for the control class would remove that; a follower that forwards to its zone would halve it.
+- Admission is a chain of cache misses in five windows. The fingerprints and the filter could be looked up on the thread that decodes.
+- With stalls, delivery waits for the second replica of the slowest of 14 groups, and with a zone down for the slowest of 28 nodes. Promise 1 requires that.
