@@ -37,7 +37,9 @@ An [earlier thread for all submissions](leader-load.md#each-change-by-itself) co
 | A round waits up to 4 intervals for the previous one's commit | 35.6; 64 | 52.3; 110 and 54.2; 99 | Long rounds also made commits go through the relays |
 | Up to 1.5 intervals | 35.7; 65 | 47.7; 83 and 47.2; 80 | Kept. 1% more packets, and 10% with a zone down |
 
-These had 12 new terms and no filter; they are changes of the mean.
+A round of 96 entries or more still lets the next wait for 4 intervals, since a round costs the leader about 1 ms.
+
+The following had 12 new terms and no filter; they are changes of the mean.
 
 | Tried | All zones | One zone down |
 |---|---|---|

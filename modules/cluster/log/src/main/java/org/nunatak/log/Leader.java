@@ -257,7 +257,8 @@ final class Leader {
   }
 
   private void startRound() {
-    pacer.recordRound(loop.getNanoTime());
+    pacer.recordRound(
+        loop.getNanoTime(), store.getOutline().getLastPosition() - store.getWrittenPosition());
     store.writeStagedEntries();
     cancelRoundTimer();
   }

@@ -21,12 +21,20 @@ final class RoundPacer {
    */
   private static final double COMMIT_WAIT_FACTOR = 1.5;
 
+  /**
+   * After a round with this many entries, the leader's time is scarcer, so it sends fewer rounds.
+   */
+  private static final int LARGE_ROUND_ENTRY_COUNT = 96;
+
+  private static final double LARGE_ROUND_WAIT_FACTOR = 4;
+
   /** Writers count as concurrent for this many rounds after one had to wait for another. */
   private static final int PACED_ROUND_COUNT = 4;
 
   private long intervalNanos = MIN_INTERVAL_NANOS;
   private long roundStartNanos;
   private int pacedRoundsLeft;
+  private double commitWaitFactor = COMMIT_WAIT_FACTOR;
 
   void setInterval(Duration interval) {
     intervalNanos = Math.max(MIN_INTERVAL_NANOS, interval.toNanos());
@@ -39,7 +47,9 @@ final class RoundPacer {
     return intervalNanos > MIN_INTERVAL_NANOS;
   }
 
-  void recordRound(long nowNanos) {
+  void recordRound(long nowNanos, long entryCount) {
+    commitWaitFactor =
+        entryCount < LARGE_ROUND_ENTRY_COUNT ? COMMIT_WAIT_FACTOR : LARGE_ROUND_WAIT_FACTOR;
     roundStartNanos = nowNanos;
     pacedRoundsLeft = Math.max(0, pacedRoundsLeft - 1);
   }
@@ -61,7 +71,7 @@ final class RoundPacer {
     }
     long overlapNanos =
         defersCommitNotices()
-            ? (long) (COMMIT_WAIT_FACTOR * (double) intervalNanos)
+            ? (long) (commitWaitFactor * (double) intervalNanos)
             : MAX_INTERVAL_NANOS;
     return roundStartNanos + (isIdle || hasNewCommit ? intervalNanos : overlapNanos) - nowNanos;
   }

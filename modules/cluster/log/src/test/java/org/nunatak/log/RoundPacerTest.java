@@ -10,12 +10,18 @@ class RoundPacerTest {
   private static final long MILLISECOND_NANOS = 1_000_000;
 
   @ParameterizedTest
-  @CsvSource({"0, false, 2", "0, true, 1", "3, false, 12", "3, true, 3"})
+  @CsvSource({
+    "0, 1, false, 2",
+    "0, 1, true, 1",
+    "4, 1, false, 6",
+    "3, 200, false, 12",
+    "3, 1, true, 3"
+  })
   void concurrentWritersWaitLongerWhileARoundIsUncommitted(
-      int intervalMillis, boolean isIdle, int expectedMillis) {
+      int intervalMillis, int entryCount, boolean isIdle, int expectedMillis) {
     RoundPacer pacer = new RoundPacer();
     pacer.setInterval(Duration.ofMillis(intervalMillis));
-    pacer.recordRound(0);
+    pacer.recordRound(0, entryCount);
     assertThat(pacer.getDelayNanos(0, true, false)).isZero();
 
     pacer.recordOverlap();

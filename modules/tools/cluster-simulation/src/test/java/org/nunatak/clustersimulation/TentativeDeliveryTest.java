@@ -1,10 +1,10 @@
 package org.nunatak.clustersimulation;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -197,7 +197,11 @@ final class TentativeDeliveryTest {
         settled.status().metadata().logVoters().stream().map(cluster::findMember).toList();
     ClusterState state = ClusterState.of(settled.status().metadata());
     // The first two store no ranges, so that their failure blocks no commit.
-    followers = voters.stream().filter(member -> !member.equals(leader)).sorted(Comparator.comparing(member -> !state.isDedicatedVoter(member.getNodeId()))).toList();
+    followers =
+        voters.stream()
+            .filter(member -> !member.equals(leader))
+            .sorted(Comparator.comparing(member -> !state.isDedicatedVoter(member.getNodeId())))
+            .toList();
     nonVoters = cluster.listMembers().stream().filter(member -> !voters.contains(member)).toList();
     commitTransaction(leader);
     simulation.runFor(Duration.ofSeconds(1));
