@@ -175,6 +175,7 @@ final class TentativeDeliveryTest {
     cluster.listMembers().forEach(member -> member.getMachine().crash());
     long committedPosition = readReplica(holders.getFirst()).position();
     assertThat(Survivors.openRecovery(holders).getPlan().lastPosition())
+        .isEqualTo(findTentativePositionOfAllRanges(holders))
         .isGreaterThan(committedPosition);
 
     simulation.getNetwork().heal();
@@ -240,6 +241,19 @@ final class TentativeDeliveryTest {
     List<Member> holders = listTentativeHolders();
     assertThat(holders).isNotEmpty();
     return holders;
+  }
+
+  /** Returns the last position that each range has on one of {@code holders}. */
+  private long findTentativePositionOfAllRanges(List<Member> holders) {
+    return readReplica(holders.getFirst()).metadata().ranges().stream()
+        .mapToLong(range ->
+            holders.stream()
+                .filter(holder -> range.isStoredOn(holder.getNodeId()))
+                .mapToLong(this::readTentativePosition)
+                .max()
+                .orElseThrow())
+        .min()
+        .orElseThrow();
   }
 
   private List<Member> listTentativeHolders() {
