@@ -14,8 +14,8 @@
     <module>modules/base/simulated-runtime</module>
     <module>modules/base/term</module>
 
-    <module>modules/store/storage</module>
     <module>modules/store/lexicon</module>
+    <module>modules/store/storage</module>
 
     <module>modules/cluster/log</module>
     <module>modules/cluster/protocol</module>

@@ -166,6 +166,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Checks of release 0.5.0](release-checks.md)
 - [Checked joins, commits and loads on 48 nodes](checked-48-nodes.md)
 - [Compact blocks](compact-blocks.md)
+- [Terms stored with the rows](stored-terms.md)
 - [One measure of a node's speed](node-speed.md)
 
 ## Bugs

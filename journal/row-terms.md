@@ -1,5 +1,7 @@
 # Terms travel with rows
 
+Replaced by [stored terms](stored-terms.md).
+
 ## Problem
 
 The lexicon is partitioned by hash, so the terms of one result lie in nearly all replica groups. With 16

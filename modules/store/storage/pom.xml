@@ -15,6 +15,14 @@
       <artifactId>nunatak-runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-term</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.nunatak</groupId>
+      <artifactId>nunatak-lexicon</artifactId>
+    </dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

@@ -35,8 +35,8 @@ class ModuleDependencyTest {
   /** The modules that run in the simulation. */
   private static final String[] PROTOCOL_MODULES =
       getPackages(
-          "storage",
           "lexicon",
+          "storage",
           "log",
           "protocol",
           "placement",

@@ -14,8 +14,7 @@ public final class DerivedSpace {
   /** A kind may use the unused shares of others. Earlier kinds have priority for those. */
   public enum Kind {
     READ_COPIES(0.5),
-    ROW_TERMS(0.25),
-    TEXT_INDEX(0.25);
+    TEXT_INDEX(0.5);
 
     private final double share;
 

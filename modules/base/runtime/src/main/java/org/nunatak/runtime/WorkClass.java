@@ -38,9 +38,6 @@ public enum WorkClass {
   /** New lexicon files of copied shards, which mostly repeat known terms. */
   TERM_REFRESH(1.0 / 16, 1),
 
-  /** Building the terms of SPO rows. Its time includes waiting for the lexicon's replicas. */
-  ROW_TERMS(0.25, 2),
-
   /**
    * Rows that the stages of long queries send. Short messages queue behind a burst, of 3 MB at the
    * guarantee.

@@ -128,8 +128,7 @@ public final class QueryEngine implements AutoCloseable {
             Executors.newFixedThreadPool(
                 Math.max(1, coreCount / 2),
                 ThreadClass.BACKGROUND.createDaemonFactory("query-read-"));
-    this.spanOperations =
-        new SpanOperations(gateway, bulkReadExecutor, memoryLimits.spillDirectory());
+    this.spanOperations = new SpanOperations(gateway, bulkReadExecutor);
     this.termsFactory =
         (snapshot, deadline) ->
             new QueryTerms(gateway.getDictionary(), snapshot.getTimestamp(), deadline);
@@ -208,7 +207,7 @@ public final class QueryEngine implements AutoCloseable {
       QueryTerms terms,
       @Nullable ReadRecorder recorder) {
     TermResolver resolver = gateway.getTermResolver();
-    if (resolver.getRowTerms().isLexiconLocal()
+    if (resolver.getTermAttachments().isLexiconLocal()
         || !ConstantLookup.isApplicable(query, parameters)) {
       return null;
     }
@@ -471,7 +470,6 @@ public final class QueryEngine implements AutoCloseable {
     stageServer.close();
     scheduler.close();
     textSearch.close();
-    spanOperations.close();
 
     bulkReadExecutor.shutdown();
   }

@@ -5,16 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.Query;
@@ -30,11 +31,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.protocol.Futures;
-import org.nunatak.query.rowterms.RowTermStore;
-import org.nunatak.runtime.DerivedSpace;
-import org.nunatak.storage.key.Key;
+import org.nunatak.protocol.Placeholders;
 import org.nunatak.term.TermBatch;
 
 /** Short queries on a cluster of three replica groups, whose paths cross many ranges. */
@@ -270,65 +270,29 @@ class RemoteReadTest {
   }
 
   @Test
-  void rowTermsAreBuiltWhereTheyAreReadAndYieldToAFullDisk(@TempDir Path directory)
-      throws InterruptedException {
-    Gateway first = cluster.getNodes().getGateway(0);
-    long[] ids =
-        first
-            .getDictionary()
-            .internTerms(
-                TermBatch.fromNodes(
-                    List.of(
-                        createItem(7),
-                        SocialGraph.createIri("comment"),
-                        createComment(7),
-                        createItem(8),
-                        SocialGraph.createIri("label"),
-                        createLabel(8))));
-    Key key = new Key(ids[0], ids[1], ids[2], 0);
-    AtomicLong spareBytes = new AtomicLong(1L << 30);
-    List<RowTermStore> stores =
-        IntStream.range(0, cluster.getEngines().size())
+  void repliesCarryTheTermsOfTheirRows() {
+    List<Quad> quads =
+        IntStream.range(0, ITEM_COUNT / COMMENT_STRIDE)
             .mapToObj(index ->
-                new RowTermStore(
-                    cluster.getNodes().getGateway(index),
-                    directory,
-                    new DerivedSpace(spareBytes::get)))
+                createQuad(
+                    index * COMMENT_STRIDE,
+                    "note",
+                    NodeFactory.createLiteralString("note " + index)))
             .toList();
-    try {
-      assertThat(waitForAttachedTerms(stores, key, 1)).containsExactly(createComment(7));
-      // No reply has needed a label yet, so the extent lacks that column until it is rebuilt.
-      Key labelKey = new Key(ids[3], ids[4], ids[5], 0);
-      assertThat(waitForAttachedTerms(stores, labelKey, 0)).isEmpty();
-      assertThat(waitForAttachedTerms(stores, labelKey, 1)).containsExactly(createLabel(8));
-      assertThat(waitForAttachedTerms(stores, key, 1)).containsExactly(createComment(7));
-      spareBytes.set(-1L << 30);
-      assertThat(waitForAttachedTerms(stores, key, 0)).isEmpty();
-    } finally {
-      stores.forEach(RowTermStore::close);
-    }
-  }
+    List<Node> nodes =
+        quads.stream()
+            .flatMap(quad -> Stream.of(quad.getSubject(), quad.getPredicate(), quad.getObject()))
+            .toList();
+    long[] adds = new long[4 * quads.size()];
+    Arrays.setAll(adds, i -> i % 4 == 3 ? 0 : Placeholders.create(i - i / 4));
+    Transaction transaction =
+        new Transaction(null, "writer", 0, adds, new long[0], TermBatch.fromNodes(nodes));
+    Futures.await(cluster.getNodes().getGateway(0).commit(transaction, EngineCluster.TIMEOUT));
+    quads.forEach(EXPECTED::add);
 
-  /** Returns the distinct terms that {@code stores} attach for the object of {@code key}. */
-  private static List<Node> waitForAttachedTerms(
-      List<RowTermStore> stores, Key key, int expectedCount) throws InterruptedException {
-    for (int attempt = 0; ; attempt++) {
-      List<Node> terms =
-          stores.stream()
-              .map(store -> {
-                RowTermStore.AttachmentBuilder attachment = store.startAttachment();
-                attachment.addTerm(key, key.third());
-                return attachment.buildAttachment().terms();
-              })
-              .filter(batch -> batch.getCount() > 0)
-              .map(batch -> batch.getNode(0))
-              .distinct()
-              .toList();
-      if (terms.size() == expectedCount || attempt == 600) {
-        return terms;
-      }
-      Thread.sleep(100);
-    }
+    RoundTrace trace = traceQueries("SELECT * { :item%d :note ?n }", 0, COMMENT_STRIDE);
+
+    assertThat(sumRounds(trace, "lexicon.getTerms")).as(trace.formatSummary()).isZero();
   }
 
   @Test

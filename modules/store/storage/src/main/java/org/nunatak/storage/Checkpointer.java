@@ -14,7 +14,9 @@ import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.ScrubbedFile;
 import org.nunatak.storage.compaction.VersionRewriter;
 import org.nunatak.storage.file.SegmentDirectory;
+import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.row.Retention;
+import org.nunatak.storage.segment.TermProvider;
 import org.nunatak.storage.staging.LoadStager;
 import org.nunatak.storage.state.IndexSet;
 import org.nunatak.storage.state.OrderState;
@@ -43,6 +45,8 @@ final class Checkpointer {
   private long lastChangeCount;
   private long lastStartNanos;
 
+  private volatile TermProvider termProvider = TermProvider.NONE;
+
   Checkpointer(
       StateManager states,
       LoadStager loads,
@@ -58,6 +62,10 @@ final class Checkpointer {
     this.segmentRowCount = segmentRowCount;
     durableIndexes = states.retainState().indexSet();
     lastStartNanos = eventLoop.getNanoTime();
+  }
+
+  void setTermProvider(TermProvider provider) {
+    termProvider = provider;
   }
 
   /** Returns whether a checkpoint would delete files or let compaction collect memtable rows. */
@@ -138,7 +146,10 @@ final class Checkpointer {
   private SegmentIndex flushMemtable(StateManager.Task task, List<Rewrite> rewrites) {
     Rewrite rewrite =
         new VersionRewriter(directory, segmentRowCount, task.retention, task.flushedTimestamp)
-            .flushMemtable(task.base.getOrder(task.order).frozen(), task.getIndex());
+            .flushMemtable(
+                task.base.getOrder(task.order).frozen(),
+                task.getIndex(),
+                task.order == IndexOrder.SPO ? termProvider : TermProvider.NONE);
     rewrites.add(rewrite);
     // Both steps read the new files where they cut them, so the installation must be the last.
     SegmentIndex index = rewrite.applyTo(task.getIndex(), List.of());

@@ -44,6 +44,7 @@ import org.nunatak.storage.read.CollisionSearch;
 import org.nunatak.storage.read.GraphReplacement;
 import org.nunatak.storage.read.LsmView;
 import org.nunatak.storage.read.MemtableSpiller;
+import org.nunatak.storage.read.SliceTerms;
 import org.nunatak.storage.read.StoreView;
 import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.read.VersionCursor;
@@ -52,6 +53,7 @@ import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionBatch;
 import org.nunatak.storage.row.VersionFilter;
 import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.storage.segment.TermProvider;
 import org.nunatak.storage.staging.DetachedRun;
 import org.nunatak.storage.staging.LoadStager;
 import org.nunatak.storage.staging.Replacement;
@@ -539,6 +541,12 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
+  public void setTermProviders(TermProvider flushProvider, TermProvider compactionProvider) {
+    checkpointer.setTermProvider(flushProvider);
+    compactor.setTermProvider(compactionProvider);
+  }
+
+  @Override
   public void setDiskAccount(DiskAccount account) {
     account.setCompactionBytes(compactor::getLargestPartitionBytes);
     directory.setDiskAccount(account);
@@ -567,7 +575,9 @@ public final class LsmStore implements StatementStore {
     return directory
         .runTask(() -> {
           List<Slice> slices = chunk.writeSlices(directory);
-          RunWriter writer = new RunWriter(directory, "imported", segmentRowCount, true);
+          RunWriter writer =
+              new RunWriter(directory, "imported", segmentRowCount, true)
+                  .withTerms(SliceTerms.of(slices));
           try {
             states.installImport(task, selector.apply(slices, writer), chunk.retention());
           } finally {

@@ -4,6 +4,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.nunatak.runtime.DiskAccount;
+import org.nunatak.storage.segment.TermProvider;
 
 /** Observes and paces the background work of a store. Thread-safe. */
 public interface StoreMaintenance {
@@ -34,6 +35,12 @@ public interface StoreMaintenance {
 
   /** Supplies the active cluster version. Until this call, the store writes its oldest formats. */
   void setClusterVersion(IntSupplier activeVersion);
+
+  /**
+   * Supplies the terms that flushes store with their SPO rows, and those that compactions add to
+   * the terms of their inputs. The providers must not block.
+   */
+  void setTermProviders(TermProvider flushProvider, TermProvider compactionProvider);
 
   /** Postpones each compaction for whose input size, in bytes, {@code admission} is false. */
   void setCompactionAdmission(LongPredicate admission);

@@ -29,6 +29,8 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.storage.segment.TermProvider;
+import org.nunatak.storage.segment.TermSectionEncoder;
 
 /** Clients that run bulk loads. Each step of a load may go to another node. */
 final class Loaders {
@@ -158,7 +160,12 @@ final class Loaders {
       Key key = row.key();
       encoder.add(key.first(), key.second(), key.third(), key.fourth(), row.isRetraction());
     }
-    byte[] segment = encoder.finish();
+    byte[] segment =
+        TermSectionEncoder.addTerms(
+            encoder.finish(),
+            span.keyspace() == Keyspace.SPO
+                ? (ids, _) -> writers.findTerms(ids)
+                : TermProvider.NONE);
     return context
         .delay(Choices.drawDuration(random, 500))
         .thenCompose(_ ->

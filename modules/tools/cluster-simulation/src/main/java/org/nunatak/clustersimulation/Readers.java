@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.nunatak.gateway.context.ColumnRead;
+import org.nunatak.gateway.dictionary.TermAttachment;
+import org.nunatak.gateway.dictionary.TermAttachments;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
@@ -18,6 +20,8 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.StoredTermReader;
+import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 
 /** Clients that open snapshots and read statements and terms at them. */
@@ -170,7 +174,25 @@ final class Readers {
               read.getTimestamp(),
               spans,
               Session.scanSpans(read, spans));
+      if (span.keyspace() == Keyspace.SPO) {
+        checkStoredTerms(session, read, spans);
+      }
     }
+  }
+
+  private void checkStoredTerms(Session session, LocalRead read, List<Span> spans) {
+    TermAttachments.Builder builder =
+        session.getNode().getGateway().getTermResolver().getTermAttachments().startAttachment(read);
+    StoredTermReader storedTerms = read.getView().openTermReader();
+    for (Key key : Quads.toKeys(Session.scanSpans(read, spans))) {
+      builder.addTerm(key, /* isSubject= */ true);
+      builder.addTerm(key, /* isSubject= */ false);
+      if (storedTerms.copyTerm(key, true, new TermBatchBuilder())) {
+        context.recorder().countEvent("stored term");
+      }
+    }
+    TermAttachment attachment = builder.buildAttachment();
+    checkers.uniqueTermIds().checkMappings(session, attachment.terms(), attachment.ids());
   }
 
   /** Decodes {@code ids}, which exist at {@code snapshot}, and looks their terms up again. */

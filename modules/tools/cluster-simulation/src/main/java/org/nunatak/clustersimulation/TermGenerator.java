@@ -99,6 +99,10 @@ final class TermGenerator {
         .toList();
   }
 
+  TermBatch findTerms(long[] ids) {
+    return uniqueTermIds.findTerms(ids);
+  }
+
   /** Avoids the markers of {@code earlier}, which are also idempotency keys. */
   void skipMarkersOf(TermGenerator earlier) {
     markerCount = earlier.markerCount;

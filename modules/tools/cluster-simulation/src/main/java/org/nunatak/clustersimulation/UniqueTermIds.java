@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
 
 /** Promise 4 and invariant 4: all answers of all nodes, at all times, form one bijection. */
@@ -40,6 +41,16 @@ final class UniqueTermIds {
             null);
       }
     }
+  }
+
+  /** Returns the term of each of {@code ids}, which is unbound if no answer has revealed it. */
+  TermBatch findTerms(long[] ids) {
+    TermBatchBuilder terms = new TermBatchBuilder();
+    for (long id : ids) {
+      byte[] term = termsById.getOrDefault(id, new byte[0]);
+      terms.addTerm(term, 0, term.length);
+    }
+    return terms.build();
   }
 
   /** Returns all IDs that were ever revealed. */

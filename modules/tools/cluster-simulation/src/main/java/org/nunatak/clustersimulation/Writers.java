@@ -42,6 +42,10 @@ final class Writers {
     random = context.getRandom();
   }
 
+  TermBatch findTerms(long[] ids) {
+    return vocabulary.findTerms(ids);
+  }
+
   /** Commits new and earlier quads, often with retractions, sometimes under an idempotency key. */
   CompletableFuture<Long> runTransaction(Session session, int retractionCount) {
     Duration timeout =

@@ -33,6 +33,12 @@ final class ClusterSimulationTest {
   }
 
   @Test
+  void checksTheTermsThatSegmentsStore() {
+    assertThat(ClusterSimulation.run(Scenario.createSmall(0), _ -> {}).counts())
+        .containsKey("stored term");
+  }
+
+  @Test
   void repeatsARunExactly() {
     List<String> firstTrace = new ArrayList<>();
     List<String> secondTrace = new ArrayList<>();

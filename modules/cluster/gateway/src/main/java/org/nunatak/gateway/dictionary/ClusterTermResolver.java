@@ -18,7 +18,7 @@ public final class ClusterTermResolver implements TermResolver {
   private final MintedTermReader mintedTerms;
   private final TermEncoder encoder;
   private final TermDecoder decoder;
-  private final RowTerms rowTerms;
+  private final TermAttachments termAttachments;
 
   public ClusterTermResolver(GatewayContext context, RangeReader reader, long cacheBytes) {
     this.context = context;
@@ -27,12 +27,12 @@ public final class ClusterTermResolver implements TermResolver {
     encoder =
         new TermEncoder(context, mintedTerms, new NewTermFinder(context, reader, mintedTerms));
     decoder = new TermDecoder(mintedTerms);
-    rowTerms = mintedTerms.createRowTerms();
+    termAttachments = mintedTerms.getAttachments();
   }
 
   @Override
-  public RowTerms getRowTerms() {
-    return rowTerms;
+  public TermAttachments getTermAttachments() {
+    return termAttachments;
   }
 
   public TermEncoder getEncoder() {

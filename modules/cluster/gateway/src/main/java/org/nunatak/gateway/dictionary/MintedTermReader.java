@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.nunatak.gateway.cache.TermCache;
 import org.nunatak.gateway.context.GatewayContext;
@@ -44,6 +43,9 @@ final class MintedTermReader {
   /** Larger lookups come from loads, which would only displace what queries use. */
   private static final int CACHED_LOOKUP_SIZE = 1_000;
 
+  /** A longer term is not stored with its rows. */
+  private static final int MAX_STORED_TERM_BYTES = 4096;
+
   private static final int ROW_TERM_READ_BYTES = 64 << 10;
 
   /** Asks for the terms of a prefix of {@code ids} that has at most {@code byteLimit} bytes. */
@@ -54,7 +56,7 @@ final class MintedTermReader {
   private final GatewayContext context;
   private final Lexicon lexicon;
   private final AccountedCache<ByteBuffer, Long> idsByTerm;
-  private final TermCache recentRowTerms;
+  private final TermAttachments attachments;
   private final TermCache receivedTerms;
   private final ShardedRead<TermBatch, long[]> idRead;
   private final ShardedRead<TermRequest, TermBatch> termRead;
@@ -71,10 +73,6 @@ final class MintedTermReader {
             cacheBytes / 4,
             (term, _) -> term.remaining() + CACHE_ENTRY_OVERHEAD_BYTES);
     receivedTerms = new TermCache(memory, cacheBytes / 2);
-    recentRowTerms = new TermCache(memory, cacheBytes / 4);
-    context
-        .replica()
-        .setTermListener(intern -> recentRowTerms.addTerms(intern.predictedIds(), intern.terms()));
     idRead =
         new ShardedRead<>(
             context,
@@ -95,6 +93,9 @@ final class MintedTermReader {
             RpcMethod.of("lexicon.getRowTerms", TermRequest.class, TermBatch.class),
             (read, _, request) -> readRowTerms(read.getLexicon(), request),
             () -> true);
+    attachments =
+        new TermAttachments(
+            this, context.replica(), new TermCache(memory, cacheBytes / 4), receivedTerms);
   }
 
   /** Returns whether this node has every shard, as a replica or as a copy. */
@@ -103,8 +104,8 @@ final class MintedTermReader {
         || context.getCopies().getLocalShards().containsAll(Keyspace.LEXICON);
   }
 
-  RowTerms createRowTerms() {
-    return new RowTerms(this, recentRowTerms, receivedTerms);
+  TermAttachments getAttachments() {
+    return attachments;
   }
 
   /** Returns the ID of each term, or 0 if it is absent at a position from {@code position} on. */
@@ -256,21 +257,36 @@ final class MintedTermReader {
     return new TermBatch(Arrays.copyOf(terms.data(), terms.getByteCount()), terms.offsets());
   }
 
-  /** Implements {@link RowTerms#fetchTerms}, and passes each replica's part to {@code consumer}. */
-  CompletableFuture<Void> fetchRowTerms(
-      long[] ids, int byteLimit, BiConsumer<long[], TermBatch> consumer) {
-    if (ids.length == 0) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return rowTermRead.read(
-        IntStream.range(0, ids.length).toArray(),
-        getShards(ids),
-        RangeReader.ANY_SNAPSHOT,
-        selected ->
-            new TermRequest(
-                selectIds(ids, selected), (int) ((long) byteLimit * selected.length / ids.length)),
-        (selected, terms) ->
-            consumer.accept(selectIds(ids, Arrays.copyOf(selected, terms.getCount())), terms));
+  /** Implements {@link TermAttachments#fetchTerms}. */
+  CompletableFuture<TermBatch> fetchStorableTerms(long[] ids, int byteLimit) {
+    TermBatch[] partsByIndex = new TermBatch[ids.length];
+    int[] partIndexes = new int[ids.length];
+    return rowTermRead
+        .read(
+            IntStream.range(0, ids.length).toArray(),
+            getShards(ids),
+            RangeReader.ANY_SNAPSHOT,
+            selected ->
+                new TermRequest(
+                    selectIds(ids, selected),
+                    (int) ((long) byteLimit * selected.length / ids.length)),
+            (selected, part) -> {
+              for (int element = 0; element < part.getCount(); element++) {
+                partsByIndex[selected[element]] = part;
+                partIndexes[selected[element]] = element;
+              }
+            })
+        .thenApplyAsync(
+            _ -> {
+              TermBatchBuilder terms =
+                  new TermBatchBuilder(ids.length, EXPECTED_TERM_BYTES * ids.length);
+              for (int index = 0; index < ids.length; index++) {
+                TermBatch part = partsByIndex[index];
+                var _ = part == null ? terms.finishTerm() : terms.addTerm(part, partIndexes[index]);
+              }
+              return terms.buildView();
+            },
+            context.environment().getBulkReadExecutor());
   }
 
   /** {@code missingIds} are the IDs of the empty terms of {@code known}, in their order. */
@@ -353,7 +369,7 @@ final class MintedTermReader {
           if (prefix.getCount() >= 2 && prefix.getSizeInBytes() >= request.byteLimit()) {
             return;
           }
-          if (terms == null || terms.getLength(index) > RowTerms.MAX_TERM_BYTES) {
+          if (terms == null || terms.getLength(index) > MAX_STORED_TERM_BYTES) {
             prefix.finishTerm();
           } else {
             checkKnown(id, terms, index);

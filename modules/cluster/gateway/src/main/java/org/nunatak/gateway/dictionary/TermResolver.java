@@ -30,5 +30,5 @@ public interface TermResolver {
 
   CompletableFuture<TermBatch> getTerms(long[] ids, int count, int byteLimit);
 
-  RowTerms getRowTerms();
+  TermAttachments getTermAttachments();
 }

@@ -9,19 +9,30 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.SegmentReader;
 import org.nunatak.storage.segment.SegmentEncoder;
 import org.nunatak.storage.segment.SegmentFormat;
+import org.nunatak.storage.segment.TermProvider;
+import org.nunatak.storage.segment.TermSectionEncoder;
+import org.nunatak.term.TermBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Encodes the ascending rows of one index order, and stages them in a load. Not thread-safe. */
 public final class SegmentStager {
   /** Encoding continues while this many segments are sent, which hides the pauses of a replica. */
   private static final int MAX_PENDING_SEGMENT_COUNT = 2;
+
+  private static final int MAX_FETCHED_TERM_BYTES = 12 << 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStager.class);
 
   private final Gateway gateway;
   private final long loadId;
@@ -29,6 +40,7 @@ public final class SegmentStager {
   private final Keyspace keyspace;
   private final Deadline deadline;
   private final IntConsumer segmentListener;
+  private final boolean storesTerms;
   private final SegmentCutter cutter;
   private final List<Receipt> receipts = new ArrayList<>();
   private final Deque<CompletableFuture<Receipt>> pendingReceipts = new ArrayDeque<>();
@@ -54,6 +66,10 @@ public final class SegmentStager {
     boolean isCompact =
         gateway.getTransport().getClusterVersion().getActiveVersion()
             >= SegmentFormat.COMPACT_CLUSTER_VERSION;
+    // Where every node has the whole lexicon, no reply needs terms.
+    ClusterMetadata metadata = gateway.getClusterState().getMetadata();
+    storesTerms =
+        keyspace == Keyspace.SPO && metadata.nodes().size() > metadata.replicationFactor();
     cutter =
         new SegmentCutter(
             new SegmentEncoder(false, isCompact), this::findRangeEnd, this::stageSegment);
@@ -77,11 +93,24 @@ public final class SegmentStager {
 
   private void stageSegment(byte[] segment, int rowCount, Key firstKey, Key lastKey) {
     segmentListener.accept(rowCount);
+    byte[] data = storesTerms ? TermSectionEncoder.addTerms(segment, this::fetchTerms) : segment;
     awaitReceipts(MAX_PENDING_SEGMENT_COUNT - 1);
     ReplicaDiskSpace.checkReserve(gateway);
     Span span = Span.of(keyspace, firstKey, Span.ofKey(keyspace, lastKey).getEnd());
     pendingReceipts.add(
-        gateway.getBulkCommits().stageSegment(loadId, nextSegmentId++, runId, span, segment));
+        gateway.getBulkCommits().stageSegment(loadId, nextSegmentId++, runId, span, data));
+  }
+
+  private TermBatch fetchTerms(long[] ids, KeyInterval keys) {
+    try {
+      return Futures.await(
+          gateway.getTermResolver().getTermAttachments().fetchTerms(ids, MAX_FETCHED_TERM_BYTES),
+          deadline);
+    } catch (StoreException failure) {
+      deadline.checkActive();
+      LOGGER.warn("load {} stores rows without their terms: {}", loadId, failure.getMessage());
+      return TermProvider.NONE.findTerms(ids, keys);
+    }
   }
 
   private void awaitReceipts(int remainingCount) {

@@ -16,7 +16,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.read.RangeReader;
+import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.LoadSummary;
 import org.nunatak.load.write.BulkWriter;
@@ -41,10 +45,13 @@ import org.nunatak.runtime.FileDisk;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StatementCursor;
+import org.nunatak.storage.read.StoredTermReader;
 import org.nunatak.term.InlineIntegers;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermBatchBuilder;
 
 class ShuffleTest {
-  private static final int NODE_COUNT = 3;
+  private static final int NODE_COUNT = 4;
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
 
   @TempDir Path directory;
@@ -99,6 +106,43 @@ class ShuffleTest {
     assertStored(publishLoad(createShuffle().stageRows()), expected);
     assertThat(countFiles(".staged.")).isPositive();
     assertThat(countFiles(".merged.")).isZero();
+  }
+
+  @Test
+  void everyReplicaStoresTheTermsOfItsLoadedRows() {
+    List<Node> labels =
+        IntStream.range(0, 3000)
+            .mapToObj(index -> NodeFactory.createLiteralString("label " + index))
+            .toList();
+    long[] ids = cluster.getGateway(0).getDictionary().internTerms(TermBatch.fromNodes(labels));
+    List<Key> quads =
+        IntStream.range(0, ids.length)
+            .mapToObj(index ->
+                new Key(InlineIntegers.createId(index), InlineIntegers.createId(1), ids[index], 0))
+            .toList();
+    shareQuads(0, quads, List.of(), 0);
+    long timestamp = publishLoad(createShuffle().stageRows());
+
+    int servedCount = 0;
+    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+      try (Snapshot snapshot =
+          Futures.await(
+              cluster.getGateway(nodeIndex).openSnapshotAt(timestamp, Duration.ofMinutes(1)))) {
+        LocalRead read = snapshot.getLocalRead();
+        StoredTermReader reader = read.getView().openTermReader();
+        for (int index = 0; index < ids.length; index++) {
+          if (!read.getServedSpans()
+              .intersect(Span.ofKey(Keyspace.SPO, quads.get(index)))
+              .isEmpty()) {
+            TermBatchBuilder term = new TermBatchBuilder();
+            assertThat(reader.copyTerm(quads.get(index), false, term)).isTrue();
+            assertThat(term.build().getNode(0)).isEqualTo(labels.get(index));
+            servedCount++;
+          }
+        }
+      }
+    }
+    assertThat(servedCount).isGreaterThanOrEqualTo(ids.length);
   }
 
   @Test

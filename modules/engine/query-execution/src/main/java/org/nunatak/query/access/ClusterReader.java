@@ -254,7 +254,7 @@ final class ClusterReader implements RowReader {
             Request.create(probes, group, columnMask, limit, star)
                 .withOptions(probes.count() == 1 ? runFilter : null, needsTerms),
         reply -> {
-          source.getOperations().rowTerms.acceptAttachment(reply.terms());
+          source.getOperations().termAttachments.acceptAttachment(reply.terms());
           return reply.pages();
         });
   }

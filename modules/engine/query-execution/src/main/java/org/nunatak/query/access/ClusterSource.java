@@ -227,7 +227,7 @@ public final class ClusterSource implements StatementSource {
 
   /** Returns whether decoding an ID may take a message. */
   boolean needsTerms() {
-    return !operations.rowTerms.isLexiconLocal();
+    return !operations.termAttachments.isLexiconLocal();
   }
 
   LocalData getLocalData() {

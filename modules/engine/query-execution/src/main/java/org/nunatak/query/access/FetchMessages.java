@@ -1,7 +1,7 @@
 package org.nunatak.query.access;
 
 import java.util.List;
-import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.gateway.dictionary.TermAttachment;
 import org.nunatak.gateway.read.ReplyAddress;
 import org.nunatak.query.access.FetchTree.Task;
 import org.nunatak.query.access.SpanMessages.Page;
@@ -59,6 +59,6 @@ final class FetchMessages {
       List<Level> levels,
       List<Announcement> announcements,
       List<Task> deferredTasks,
-      RowTerms.Attachment terms,
+      TermAttachment terms,
       int arrivalHop) {}
 }

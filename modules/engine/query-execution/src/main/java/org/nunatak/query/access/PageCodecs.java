@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.gateway.dictionary.TermAttachment;
 import org.nunatak.query.access.SpanMessages.Page;
 import org.nunatak.query.access.SpanMessages.Pages;
 import org.nunatak.query.access.SpanMessages.Probe;
@@ -174,13 +174,13 @@ final class PageCodecs {
     return new Pages(pages, readAttachment(input));
   }
 
-  static void writeAttachment(RowTerms.Attachment attachment, ByteWriter output) {
+  static void writeAttachment(TermAttachment attachment, ByteWriter output) {
     output.writeLongs(attachment.ids());
     writeTerms(attachment.terms(), output);
   }
 
-  static RowTerms.Attachment readAttachment(ByteReader input) {
-    return new RowTerms.Attachment(input.readLongs(), readTerms(input));
+  static TermAttachment readAttachment(ByteReader input) {
+    return new TermAttachment(input.readLongs(), readTerms(input));
   }
 
   static void writeTerms(TermBatch terms, ByteWriter output) {

@@ -1,24 +1,22 @@
 package org.nunatak.query.access;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.gateway.dictionary.TermAttachment;
+import org.nunatak.gateway.dictionary.TermAttachments;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.SpanMessages.Page;
 import org.nunatak.query.access.SpanMessages.Pages;
 import org.nunatak.query.access.SpanMessages.Probe;
 import org.nunatak.query.access.SpanMessages.Request;
-import org.nunatak.query.rowterms.RowTermStore;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.StatementCursor;
-import org.nunatak.term.TermIds;
 
 /** Reads the pages of one reply on a replica, and collects the terms of their rows. */
 final class PageRead {
@@ -26,13 +24,13 @@ final class PageRead {
   private static final int MAX_DECODED_ROW_COUNT = 4096;
 
   private final LocalRead read;
-  private final RowTermStore.@Nullable AttachmentBuilder attachment;
+  private final TermAttachments.@Nullable Builder attachment;
   private final Map<IndexOrder, StatementCursor> cursorsByOrder = new EnumMap<>(IndexOrder.class);
   private int decodedRowCount;
 
   PageRead(SpanOperations operations, LocalRead read, boolean needsTerms) {
     this.read = read;
-    attachment = needsTerms ? operations.termStore.startAttachment() : null;
+    attachment = needsTerms ? operations.termAttachments.startAttachment(read) : null;
   }
 
   /** Returns a reply with one page per span. */
@@ -76,19 +74,16 @@ final class PageRead {
         row++) {
       Key key = builder.getKey(row);
       if (readsAllPredicates || star.decodesNodes()) {
-        attachment.addTerm(key, key.first());
+        attachment.addTerm(key, /* isSubject= */ true);
       }
-      if (readsTargets
-          && (readsAllPredicates
-              || TermIds.isLiteral(key.third())
-              || Arrays.binarySearch(star.decodedPredicates(), key.second()) >= 0)) {
-        attachment.addTerm(key, key.third());
+      if (readsTargets) {
+        attachment.addTerm(key, /* isSubject= */ false);
       }
     }
   }
 
-  RowTerms.Attachment buildAttachment() {
-    return attachment == null ? RowTerms.Attachment.EMPTY : attachment.buildAttachment();
+  TermAttachment buildAttachment() {
+    return attachment == null ? TermAttachment.EMPTY : attachment.buildAttachment();
   }
 
   private StatementCursor getCursor(IndexOrder order) {

@@ -184,7 +184,7 @@ final class QueryStars implements ForwardedReads.Mailbox<Reply> {
   }
 
   private void addReply(Reply reply) {
-    operations.rowTerms.acceptAttachment(reply.terms());
+    operations.termAttachments.acceptAttachment(reply.terms());
     for (Announcement announcement : reply.announcements()) {
       Fetch fetch =
           new Fetch(

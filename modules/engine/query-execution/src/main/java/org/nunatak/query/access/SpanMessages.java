@@ -3,7 +3,7 @@ package org.nunatak.query.access;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.gateway.dictionary.TermAttachment;
 import org.nunatak.protocol.Span;
 import org.nunatak.storage.key.Key;
 
@@ -84,7 +84,7 @@ final class SpanMessages {
   }
 
   /** One page per span, and terms of their rows. */
-  record Pages(List<Page> pages, RowTerms.Attachment terms) {}
+  record Pages(List<Page> pages, TermAttachment terms) {}
 
   /** The estimated row counts in one span of the prefixes from {@code firstIndex} on. */
   record Counts(int firstIndex, long[] rowCounts) {}

@@ -1,25 +1,22 @@
 package org.nunatak.query.access;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.gateway.dictionary.TermAttachments;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Span;
 import org.nunatak.query.access.SpanMessages.Estimates;
 import org.nunatak.query.access.SpanMessages.Pages;
 import org.nunatak.query.access.SpanMessages.Request;
 import org.nunatak.query.access.SpanMessages.Samples;
-import org.nunatak.query.rowterms.RowTermStore;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Codecs;
 
 /** The kinds of range reads that queries send and that this node answers. */
-public final class SpanOperations implements AutoCloseable {
-  final RowTerms rowTerms;
-  final RowTermStore termStore;
+public final class SpanOperations {
+  final TermAttachments termAttachments;
   final PathHints pathHints;
   final TaskRouter taskRouter;
   final TermFetcher termFetcher;
@@ -30,10 +27,9 @@ public final class SpanOperations implements AutoCloseable {
   final RangeReader.Operation<Long, long[]> countObjects;
 
   /** Registers the handlers. Bulk reads run on {@code bulkExecutor}. */
-  public SpanOperations(Gateway gateway, Executor bulkExecutor, Path temporaryDirectory) {
+  public SpanOperations(Gateway gateway, Executor bulkExecutor) {
     RangeReader reader = gateway.getRangeReader();
-    rowTerms = gateway.getTermResolver().getRowTerms();
-    termStore = new RowTermStore(gateway, temporaryDirectory);
+    termAttachments = gateway.getTermResolver().getTermAttachments();
     pathHints = new PathHints(gateway.getMemory());
     taskRouter =
         new TaskRouter(
@@ -63,11 +59,6 @@ public final class SpanOperations implements AutoCloseable {
         reader.registerShortRead(
             RpcMethod.of("query.countObjects", Long.class, long[].class),
             SpanHandlers::estimateObjectCounts);
-  }
-
-  @Override
-  public void close() {
-    termStore.close();
   }
 
   private Pages readPages(LocalRead read, List<Span> spans, Request request) {

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.gateway.dictionary.TermAttachment;
 import org.nunatak.gateway.read.ForwardedReads;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.read.ReplyAddress;
@@ -125,7 +125,7 @@ final class TaskRouter {
    */
   Reply finishReply(
       List<Level> levels,
-      RowTerms.Attachment terms,
+      TermAttachment terms,
       List<Task> nextTasks,
       ReplyAddress address,
       Options options) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.nunatak.gateway.Gateway;
-import org.nunatak.gateway.dictionary.RowTerms;
+import org.nunatak.gateway.dictionary.TermAttachment;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.read.ReplyAddress;
 import org.nunatak.protocol.Range;
@@ -116,7 +116,7 @@ final class TermFetcher {
         ids,
         router.finishReply(
             List.of(),
-            RowTerms.Attachment.EMPTY,
+            TermAttachment.EMPTY,
             tasks,
             address,
             new Options(options.needsTerms(), options.replicaCount(), hopCount)));

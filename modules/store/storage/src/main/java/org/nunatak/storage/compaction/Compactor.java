@@ -21,6 +21,7 @@ import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.file.SegmentWriter;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.segment.TermProvider;
 import org.nunatak.storage.state.HistorySlice;
 import org.nunatak.storage.state.Rewrite;
 import org.nunatak.storage.state.Slice;
@@ -45,6 +46,7 @@ public final class Compactor {
   private final BackgroundScheduler scheduler;
   private final int segmentRowCount;
 
+  private volatile TermProvider termProvider = TermProvider.NONE;
   private volatile LongPredicate admission = _ -> true;
   private volatile long largestPartitionBytes;
   private boolean isRunning;
@@ -76,6 +78,10 @@ public final class Compactor {
   }
 
   /** Postpones each job for whose input size, in bytes, {@code newAdmission} is false. */
+  public void setTermProvider(TermProvider provider) {
+    termProvider = provider;
+  }
+
   public void setAdmission(LongPredicate newAdmission) {
     admission = newAdmission;
   }
@@ -231,7 +237,10 @@ public final class Compactor {
     long startNanos = eventLoop.getNanoTime();
     Rewrite rewrite =
         new VersionRewriter(output, segmentRowCount, task.retention, task.flushedTimestamp)
-            .compactSlices(job, task.getIndex());
+            .compactSlices(
+                job,
+                task.getIndex(),
+                task.order == IndexOrder.SPO ? termProvider : TermProvider.NONE);
     try {
       states.installCompaction(task, rewrite);
     } finally {

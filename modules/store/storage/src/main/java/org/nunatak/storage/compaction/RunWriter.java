@@ -6,6 +6,8 @@ import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.file.SegmentWriter;
 import org.nunatak.storage.read.VersionCursor;
 import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.storage.segment.TermProvider;
+import org.nunatak.storage.segment.TermSectionEncoder;
 
 /** Writes sorted versions to segment files, never separating the versions of one key. */
 public final class RunWriter {
@@ -13,6 +15,7 @@ public final class RunWriter {
   private final String label;
   private final int segmentRowCount;
   private final SegmentEncoder encoder;
+  private TermProvider termProvider = TermProvider.NONE;
   private final List<SegmentFile> files = new ArrayList<>();
 
   public RunWriter(SegmentWriter output, String label, int segmentRowCount, boolean hasFilter) {
@@ -20,6 +23,12 @@ public final class RunWriter {
     this.label = label;
     this.segmentRowCount = segmentRowCount;
     encoder = new SegmentEncoder(hasFilter, output.isCompact());
+  }
+
+  /** Stores the terms that {@code provider} has with the rows, which must be in the SPO order. */
+  public RunWriter withTerms(TermProvider provider) {
+    termProvider = provider;
+    return this;
   }
 
   public void addVersion(long[] key, long version) {
@@ -44,6 +53,7 @@ public final class RunWriter {
   }
 
   private void writeSegment() {
-    files.add(output.writeSegment(label, encoder.finish()));
+    files.add(
+        output.writeSegment(label, TermSectionEncoder.addTerms(encoder.finish(), termProvider)));
   }
 }

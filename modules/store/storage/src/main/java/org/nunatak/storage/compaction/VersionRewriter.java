@@ -6,11 +6,13 @@ import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.memtable.MemtableReference;
 import org.nunatak.storage.memtable.MemtableView;
 import org.nunatak.storage.read.KeyProbe;
+import org.nunatak.storage.read.SliceTerms;
 import org.nunatak.storage.read.SourceSelector;
 import org.nunatak.storage.read.VersionCursor;
 import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionFilter;
+import org.nunatak.storage.segment.TermProvider;
 import org.nunatak.storage.state.Rewrite;
 import org.nunatak.storage.state.SegmentIndex;
 import org.nunatak.storage.state.Slice;
@@ -26,15 +28,15 @@ import org.nunatak.storage.state.Slice;
 public record VersionRewriter(
     SegmentWriter output, int segmentRowCount, Retention retention, long flushedTimestamp) {
 
-  public Rewrite flushMemtable(MemtableView memtable, SegmentIndex index) {
+  public Rewrite flushMemtable(MemtableView memtable, SegmentIndex index, TermProvider terms) {
     VersionCursor input =
         new SourceSelector(
                 SegmentIndex.EMPTY, List.of(new MemtableReference(memtable)), VersionFilter.ALL)
             .openVersionCursor(KeyInterval.ALL);
-    return rewriteVersions(input, List.of(), index, false, segmentRowCount);
+    return rewriteVersions(input, List.of(), terms, index, false, segmentRowCount);
   }
 
-  public Rewrite compactSlices(CompactionJob job, SegmentIndex index) {
+  public Rewrite compactSlices(CompactionJob job, SegmentIndex index, TermProvider lateTerms) {
     List<Slice> inputs = job.inputs().listSlices();
     long rowCount = inputs.stream().mapToLong(Slice::getRowCount).sum();
     int equalRowCount = (int) Math.ceilDiv(rowCount, Math.ceilDiv(rowCount, segmentRowCount));
@@ -42,7 +44,12 @@ public record VersionRewriter(
         new SourceSelector(job.inputs(), List.of(), VersionFilter.ALL)
             .openVersionCursor(KeyInterval.ALL);
     return rewriteVersions(
-        input, inputs, index.replaceSlices(inputs, List.of()), job.isMajor(), equalRowCount);
+        input,
+        inputs,
+        SliceTerms.of(inputs, lateTerms),
+        index.replaceSlices(inputs, List.of()),
+        job.isMajor(),
+        equalRowCount);
   }
 
   /**
@@ -54,10 +61,11 @@ public record VersionRewriter(
   private Rewrite rewriteVersions(
       VersionCursor input,
       List<Slice> inputs,
+      TermProvider terms,
       SegmentIndex remainder,
       boolean isMajor,
       int outputRowCount) {
-    RunWriter current = new RunWriter(output, "current", outputRowCount, !isMajor);
+    RunWriter current = new RunWriter(output, "current", outputRowCount, !isMajor).withTerms(terms);
     RunWriter history = new RunWriter(output, "history", segmentRowCount, true);
     KeyProbe otherSlices = new KeyProbe(remainder);
     boolean hasHistory = !remainder.getHistory().isEmpty();

@@ -16,6 +16,8 @@ import org.nunatak.storage.row.VersionFilter;
 import org.nunatak.storage.segment.Segment;
 import org.nunatak.storage.segment.SegmentEncoder;
 import org.nunatak.storage.segment.SegmentFormat;
+import org.nunatak.storage.segment.TermProvider;
+import org.nunatak.storage.segment.TermSectionEncoder;
 import org.nunatak.storage.state.SegmentIndex;
 import org.nunatak.storage.state.Slice;
 
@@ -33,8 +35,9 @@ public record ChunkExporter(
     Key end = findEnd(interval, byteLimit);
     KeyInterval prefix = new KeyInterval(interval.start(), end);
     List<Slice> copiedSlices = selectSlices(prefix);
+    SegmentIndex uncopied = index.replaceSlices(copiedSlices, List.of());
     StoreView.VersionChunk remainder =
-        new SourceSelector(index.replaceSlices(copiedSlices, List.of()), memtables, filter)
+        new SourceSelector(uncopied, memtables, filter)
             .openVersionCursor(prefix)
             .encodeChunk(
                 new SegmentEncoder(!copiedSlices.isEmpty(), isCompact(prefix)),
@@ -53,14 +56,17 @@ public record ChunkExporter(
     int rowCount =
         new Segment(MemorySegment.ofArray(remainder.data()), "exported segment").getRowCount();
     if (rowCount > 0) {
-      parts.add(new TransferChunk.Part(remainder.data(), 0, rowCount, 0));
+      TermProvider terms = SliceTerms.of(uncopied.clipSlices(covered));
+      parts.add(
+          new TransferChunk.Part(
+              TermSectionEncoder.addTerms(remainder.data(), terms), 0, rowCount, 0));
     }
     return new TransferChunk(parts, remainder.end(), retention);
   }
 
   /** A compact segment shows that the cluster version permits them. */
   private boolean isCompact(KeyInterval interval) {
-    return Stream.of(index.getSlices(index.findPartition(interval.start().toArray())))
+    return index.clipSlices(KeyRange.of(interval)).stream()
         .anyMatch(slice -> slice.getSegment().isCompact());
   }
 

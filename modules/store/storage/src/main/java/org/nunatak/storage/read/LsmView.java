@@ -56,6 +56,11 @@ public final class LsmView implements StoreView {
   }
 
   @Override
+  public StoredTermReader openTermReader() {
+    return new StoredTermReader(getIndex(IndexOrder.SPO));
+  }
+
+  @Override
   public long getLastChange(IndexOrder order, Key key, long snapshot) {
     checkNotCollected(snapshot);
     long version =

@@ -25,6 +25,8 @@ public interface StoreView extends AutoCloseable {
    */
   StatementCursor openCursor(IndexOrder order, long snapshot);
 
+  StoredTermReader openTermReader();
+
   /** Returns the timestamp of the newest version of {@code key} up to {@code snapshot}, or 0. */
   long getLastChange(IndexOrder order, Key key, long snapshot);
 

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class Segment {
   private final long[] lastKey = new long[Rows.KEY_WIDTH];
   private final long[] groupPrefixes;
   private final Supplier<ZoneMap> zoneMap = Suppliers.memoize(() -> new ZoneMap(this));
+  private final Supplier<Optional<TermSection>> termSection;
   private final String name;
   private final @Nullable Consumer<CorruptDataException> corruptionHandler;
 
@@ -98,6 +100,10 @@ public final class Segment {
     fingerprint =
         31 * index.getInt(index.limit() - Integer.BYTES)
             + footer.getInt(footer.limit() - Integer.BYTES);
+    int termsOffset = index.getInt(locationsOffset - prefixesOffset + blockCount * LOCATION_BYTES);
+    termSection =
+        Suppliers.memoize(
+            () -> Optional.ofNullable(TermSection.open(this, termsOffset, prefixesOffset)));
     groupPrefixes = new long[2 * Math.ceilDiv(blockCount, 1 << GROUP_SHIFT)];
     Arrays.setAll(
         groupPrefixes,
@@ -127,6 +133,24 @@ public final class Segment {
   /** Returns whether the blocks may use the encodings of version 3. */
   public boolean isCompact() {
     return isCompact;
+  }
+
+  /** Returns whether the segment stores terms with its rows. */
+  public boolean hasTerms() {
+    return termSection.get().isPresent();
+  }
+
+  @Nullable TermSection getTermSection() {
+    return termSection.get().orElse(null);
+  }
+
+  int getIndexOffset() {
+    return prefixesOffset;
+  }
+
+  /** Returns the checksum that the index has for {@code block}. */
+  int getBlockChecksum(int block) {
+    return data.getInt(locationsOffset + block * LOCATION_BYTES + Integer.BYTES) ^ block;
   }
 
   public int getRowCount() {
@@ -273,10 +297,7 @@ public final class Segment {
         buffer.length >= length + Long.BYTES ? buffer : new byte[length + length / 8 + Long.BYTES];
     data.get(offset, copy, 0, length);
     Checksums.verifyChecksum(
-        data.getInt(locationsOffset + block * LOCATION_BYTES + Integer.BYTES) ^ block,
-        Checksums.computeChecksum(copy, 0, length),
-        name,
-        offset);
+        getBlockChecksum(block), Checksums.computeChecksum(copy, 0, length), name, offset);
     return copy;
   }
 
@@ -333,17 +354,21 @@ public final class Segment {
   }
 
   /** Copies a range that ends with the checksum of its other bytes. */
-  private ByteBuffer copyVerifiedBytes(int startOffset, int endOffset) {
+  ByteBuffer copyVerifiedBytes(int startOffset, int endOffset) {
     byte[] bytes = copyBytes(startOffset, endOffset);
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     int length = bytes.length - Integer.BYTES;
+    if (length < 0) {
+      throw new CorruptDataException(
+          "%s has no checksum at offset %d".formatted(name, startOffset));
+    }
     Checksums.verifyChecksum(
         buffer.getInt(length), Checksums.computeChecksum(bytes, 0, length), name, startOffset);
     return buffer;
   }
 
-  private byte[] copyBytes(int startOffset, int endOffset) {
-    if (startOffset < 0 || endOffset < startOffset + Integer.BYTES || endOffset > data.limit()) {
+  byte[] copyBytes(int startOffset, int endOffset) {
+    if (startOffset < 0 || endOffset < startOffset || endOffset > data.limit()) {
       throw new CorruptDataException(
           "%s has no bytes from offset %d to %d".formatted(name, startOffset, endOffset));
     }

@@ -130,8 +130,10 @@ public final class SegmentEncoder {
    */
   public static byte[] copyBlocks(
       Segment source, int firstBlock, int blockLimit, long collectedTimestamp) {
-    return new SegmentEncoder(false, source.isCompact())
-        .finishCopy(source, firstBlock, blockLimit, collectedTimestamp);
+    byte[] rows =
+        new SegmentEncoder(false, source.isCompact())
+            .finishCopy(source, firstBlock, blockLimit, collectedTimestamp);
+    return TermSectionEncoder.copyTerms(rows, source, firstBlock, blockLimit);
   }
 
   private byte[] finishCopy(

@@ -8,9 +8,10 @@ import org.nunatak.storage.row.Rows;
  * after the header are little-endian and unaligned.
  *
  * <pre>
- * segment  = header, block*, index, filter line*, footer
+ * segment  = header, block*, terms, index, filter line*, footer
  * block    = (maximum timestamp &lt;&lt; 1 | has retraction):8, descriptor:4 * 5, column * 5
  * column   = base:8 * n (last base first), packed codes; see {@link PackedColumn} and {@link GroupedColumn}
+ * terms    = empty, or in version 3 a {@link TermSection}
  * index    = prefix*, location*, final location, entry*, final entry, padding, checksum:4
  * prefix   = columns 0 and 1 of a block's first key:16
  * location = the start of a block:4, its checksum xor its number:4

@@ -26,6 +26,7 @@ import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.SliceTerms;
 import org.nunatak.storage.read.VersionCursor;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.segment.Segment;
@@ -246,7 +247,7 @@ final class LoadMerger {
             .map(Slice::getSegment)
             .toList();
     VersionCursor cursor = VersionCursor.mergeSegments(segments, interval);
-    RunWriter writer = createWriter();
+    RunWriter writer = createWriter().withTerms(SliceTerms.of(group));
     if (replacement == null) {
       writer.addVersions(cursor);
     } else {

@@ -18,6 +18,7 @@ import org.nunatak.storage.read.SourceSelector;
 import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionFilter;
+import org.nunatak.storage.segment.TermProvider;
 
 /** Interleaves a flush or compaction with late versions, which the simulator runs as one step. */
 class StateManagerTest {
@@ -50,7 +51,8 @@ class StateManagerTest {
             .compactSlices(
                 new CompactionJob(
                     new SegmentIndex(task.getIndex().getPartitions(), List.of()), true, 1),
-                task.getIndex());
+                task.getIndex(),
+                TermProvider.NONE);
 
     // Restores the history of both keys, although the version is newer than the retraction.
     addVersion(new long[] {1, 1, 1, 0, 9, 1, 1, 0}, 49, false);
@@ -108,7 +110,8 @@ class StateManagerTest {
       states.installFlush(
           task,
           createRewriter(task)
-              .flushMemtable(task.base.getOrder(task.order).frozen(), task.getIndex()));
+              .flushMemtable(
+                  task.base.getOrder(task.order).frozen(), task.getIndex(), TermProvider.NONE));
       states.endTask(task);
     }
   }

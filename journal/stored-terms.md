@@ -1,0 +1,45 @@
+# Terms stored with the rows
+
+## Problem
+
+On 48 machines with a billion triples, decoding cost a short query 0.45 to 0.55 rounds and 1.6 to 2.3 calls, a quarter of all its calls. The [row terms](row-terms.md) were a cache:
+they filled by demand, would have needed hours at full size, and were lost at each restart and move.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where | A section inside the SPO segment | A derived file per segment can be deleted when the disk fills. But staging, seals, copies of loads, transfers and the manifest would each have to know it; bytes inside the segment pass through all of them unchanged |
+| A load's source | The task that encodes a final segment fetches its terms from the lexicon: once for all replicas, in one batch per 131,072 rows | The parser has the bytes, but they would travel through the sorted runs and the shuffle, which would grow by 11 to 17 bytes per triple, from 13 |
+| A commit's source | The log, which brings a commit's new terms to its SPO replicas. A flush starts a fetch of the others, and the next compaction stores those | Waiting for the fetch would make checkpoints depend on other nodes |
+| Key of a term | The row: 2 bytes per term, with its length | Sorted IDs took 10 |
+| Damage | The page reads as empty, and nothing is repaired | Treating it like a block would make a node with the only copy refuse to start, for data that the lexicon has |
+| IDs that a rewind reuses | A term counts only if a live row of its block has its ID. Such a row keeps its meaning, so nothing has to be deleted | Deleting all terms at a rewind loses them for good |
+
+## Size and cost
+
+10 million triples. CPU time is from one process with a local lexicon, on a busy machine; messages add about 0.05 µs per triple at 14 replica groups (an estimate).
+
+| | `generate --compact` | `generate` |
+|---|---|---|
+| Stored terms per row | 0.19 | 0.23 |
+| First version, bytes per row | 8.0 | 9.1 |
+| With namespaces, and without recurring literals | 3.8 | 7.6 |
+| CPU ns per row; of that, reading the lexicon | 206; 63 | 283; 93 |
+
+- **Recurring literals.** The compact graph draws its long texts from 1,024 values, whose copies took 2.9 bytes per row. A literal that several of 512 blocks have is now left to the caches of the queries' nodes.
+- **Namespaces.** Symbols have at most 8 bytes, so an IRI with 14 random letters took 24 bytes.
+- **IRIs of objects** are not stored. They would double the number of terms, and add about 2.5 bytes per row.
+- Segments with under 16 KiB of terms first got no tables. Their pages then overflowed; the threshold is now below one page.
+
+## Checks
+
+The simulation's loads store terms, and every local read of SPO compares the terms of all its rows with the model. A compaction that took the neighbouring term failed 4 of 4 seeds.
+`StoredTermsTest` covers each path, reused IDs and damage.
+
+## Next
+
+- **Nothing adds terms to existing rows**: those of release 0.5.0, of a cluster that has grown from three nodes, or of a failed fetch. A background job should fetch the terms of
+  a slice without a section, and pass them to a compaction of it as its `TermProvider`.
+- **Results that are minted object IRIs** still cost a round. The fetch tree could forward them to the lexicon as leaves, for half a round and no disk.
+- `Star.decodedPredicates` is still sent, but no replica uses it. It is what such forwarding needs.

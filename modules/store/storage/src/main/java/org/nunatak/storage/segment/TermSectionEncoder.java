@@ -1,0 +1,215 @@
+package org.nunatak.storage.segment;
+
+import static org.nunatak.storage.segment.SegmentFormat.BLOCK_ROW_COUNT;
+import static org.nunatak.storage.segment.SegmentFormat.BLOCK_SHIFT;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.lexicon.TermCompressor;
+import org.nunatak.runtime.Checksums;
+import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.row.Rows;
+import org.nunatak.term.TermBatch;
+import org.nunatak.term.TermIds;
+
+/** Adds a {@link TermSection} to an encoded SPO segment. */
+public final class TermSectionEncoder {
+  /** The blocks whose terms are requested at once: enough to amortize a call to every replica. */
+  private static final int BLOCKS_PER_REQUEST = 512;
+
+  /**
+   * A longer literal is omitted if several blocks of a request have it. Its copies would take much
+   * space, and so frequent a term is usually in the cache of the query's node.
+   */
+  private static final int MAX_REPEATED_TERM_BYTES = 16;
+
+  private final Segment segment;
+  private final TermProvider provider;
+  private final List<byte[]> pages = new ArrayList<>();
+  private @Nullable TermCompressor compressor;
+
+  // The distinct IDs of the current request, and the last block that has an entry for each.
+  private final LongArrayList ids = new LongArrayList();
+  private final Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap();
+  private final IntArrayList lastBlocks = new IntArrayList();
+
+  private final BitSet repeatedLiterals = new BitSet();
+
+  /** For each entry: the index of its ID, its row (8 bits), and whether it is the subject. */
+  private final IntArrayList entries = new IntArrayList();
+
+  private TermSectionEncoder(Segment segment, TermProvider provider) {
+    this.segment = segment;
+    this.provider = provider;
+    indexesById.defaultReturnValue(-1);
+  }
+
+  /** Returns {@code encoded} with the terms of its rows, or unchanged if its version has none. */
+  public static byte[] addTerms(byte[] encoded, TermProvider provider) {
+    if (provider.equals(TermProvider.NONE)) {
+      return encoded;
+    }
+    Segment segment = new Segment(MemorySegment.ofArray(encoded), "new segment");
+    if (!segment.isCompact()) {
+      return encoded;
+    }
+    TermSectionEncoder encoder = new TermSectionEncoder(segment, provider);
+    int blockCount = SegmentFormat.getBlockCount(segment.getRowCount());
+    for (int block = 0; block < blockCount; block += BLOCKS_PER_REQUEST) {
+      encoder.encodePages(block, Math.min(blockCount, block + BLOCKS_PER_REQUEST));
+    }
+    return encoder.compressor == null
+        ? encoded
+        : insertSection(encoded, segment, encoder.compressor.toBytes(), encoder.pages);
+  }
+
+  /** Returns {@code encoded}, a copy of blocks of {@code source}, with their pages. */
+  static byte[] copyTerms(byte[] encoded, Segment source, int firstBlock, int blockLimit) {
+    TermSection section = source.getTermSection();
+    return section == null
+        ? encoded
+        : insertSection(
+            encoded,
+            new Segment(MemorySegment.ofArray(encoded), "copied blocks"),
+            section.getTables(),
+            IntStream.range(firstBlock, blockLimit).mapToObj(section::copyPage).toList());
+  }
+
+  private static byte[] insertSection(
+      byte[] encoded, Segment segment, byte[] tables, List<byte[]> pages) {
+    byte[] section = TermSection.encodeSection(segment, tables, pages);
+    byte[] result = new byte[encoded.length + section.length];
+    int indexOffset = segment.getIndexOffset();
+    ByteBuffer output = ByteBuffer.wrap(result).order(ByteOrder.LITTLE_ENDIAN);
+    output.put(encoded, 0, indexOffset).put(section);
+    // The footer ends with the offset of the index and the checksum.
+    output.put(encoded, indexOffset, encoded.length - indexOffset - 2 * Integer.BYTES);
+    output.putInt(indexOffset + section.length);
+    int footerOffset = result.length - SegmentFormat.FOOTER_BYTES;
+    output.putInt(
+        Checksums.computeChecksum(result, footerOffset, output.position() - footerOffset));
+    return result;
+  }
+
+  private void encodePages(int firstBlock, int blockLimit) {
+    int[] entryOffsets = collectEntries(firstBlock, blockLimit);
+    int rowLimit = blockLimit << BLOCK_SHIFT;
+    KeyInterval keys =
+        new KeyInterval(
+            segment.getKey(firstBlock << BLOCK_SHIFT),
+            segment.getKey(Math.min(rowLimit, segment.getRowCount()) - 1).getSuccessor());
+    TermBatch terms = ids.isEmpty() ? TermBatch.EMPTY : provider.findTerms(ids.toLongArray(), keys);
+    if (terms.getByteCount() > 0) {
+      compressor = compressor == null ? TermCompressor.train(terms) : compressor;
+      terms = compressor.encodeTerms(terms);
+    }
+    for (int block = 0; block < blockLimit - firstBlock; block++) {
+      pages.add(encodePage(terms, entryOffsets[block], entryOffsets[block + 1]));
+    }
+  }
+
+  /** Fills {@link #ids} and {@link #entries}, and returns the offsets of the blocks' entries. */
+  private int[] collectEntries(int firstBlock, int blockLimit) {
+    ids.clear();
+    indexesById.clear();
+    lastBlocks.clear();
+    repeatedLiterals.clear();
+    entries.clear();
+    int[] entryOffsets = new int[blockLimit - firstBlock + 1];
+    long[] subjects = new long[BLOCK_ROW_COUNT];
+    long[] objects = new long[BLOCK_ROW_COUNT];
+    Block block = new Block();
+    for (int index = firstBlock; index < blockLimit; index++) {
+      int rowCount = Math.min(BLOCK_ROW_COUNT, segment.getRowCount() - (index << BLOCK_SHIFT));
+      block.load(segment, index);
+      block.decodeColumn(TermPage.SUBJECT_COLUMN, 0, rowCount, subjects, 0);
+      block.decodeColumn(TermPage.OBJECT_COLUMN, 0, rowCount, objects, 0);
+      boolean hasRetraction = block.hasRetraction();
+      for (int row = 0; row < rowCount; row++) {
+        if (row == 0 || subjects[row] != subjects[row - 1]) {
+          addEntry(subjects[row], true, index, row);
+        }
+        if (!hasRetraction || !Rows.isRetraction(block.readValue(Rows.VERSION_COLUMN, row))) {
+          addEntry(objects[row], false, index, row);
+        }
+      }
+      entryOffsets[index - firstBlock + 1] = entries.size();
+    }
+    return entryOffsets;
+  }
+
+  private void addEntry(long rowId, boolean isSubject, int block, int row) {
+    long id = TermPage.getStoredId(rowId, isSubject);
+    if (id == TermIds.UNBOUND) {
+      return;
+    }
+    int idIndex = indexesById.putIfAbsent(id, ids.size());
+    if (idIndex < 0) {
+      idIndex = ids.size();
+      ids.add(id);
+      lastBlocks.add(block);
+    } else if (lastBlocks.set(idIndex, block) == block) {
+      return;
+    } else if (!isSubject) {
+      repeatedLiterals.set(idIndex);
+    }
+    entries.add((idIndex << BLOCK_SHIFT | row) << 1 | (isSubject ? 1 : 0));
+  }
+
+  private byte[] encodePage(TermBatch terms, int firstEntry, int entryLimit) {
+    int[] entrySizes = new int[entryLimit - firstEntry];
+    Arrays.setAll(
+        entrySizes,
+        i -> {
+          int idIndex = getIdIndex(entries.getInt(firstEntry + i));
+          int length = terms.getLength(idIndex);
+          return length > MAX_REPEATED_TERM_BYTES && repeatedLiterals.get(idIndex)
+              ? 0
+              : TermPage.getEntryBytes(length);
+        });
+    int maxEntrySize = findMaxEntrySize(entrySizes);
+    byte[] bytes = new byte[Math.min(Arrays.stream(entrySizes).sum(), TermPage.MAX_BYTES)];
+    ByteBuffer page = ByteBuffer.wrap(bytes);
+    for (int i = 0; i < entrySizes.length; i++) {
+      int entry = entries.getInt(firstEntry + i);
+      int idIndex = getIdIndex(entry);
+      if (entrySizes[i] > 0 && entrySizes[i] <= Math.min(maxEntrySize, page.remaining())) {
+        TermPage.writeEntry(
+            entry >>> 1 & SegmentFormat.BLOCK_MASK,
+            (entry & 1) != 0,
+            terms.data(),
+            terms.getStart(idIndex),
+            terms.getLength(idIndex),
+            page);
+      }
+    }
+    return page.hasRemaining() ? Arrays.copyOf(bytes, page.position()) : bytes;
+  }
+
+  /** Returns the size of the largest entry that fits a page together with all smaller ones. */
+  private static int findMaxEntrySize(int[] entrySizes) {
+    if (Arrays.stream(entrySizes).sum() <= TermPage.MAX_BYTES) {
+      return TermPage.MAX_BYTES;
+    }
+    int[] sortedSizes = Arrays.stream(entrySizes).sorted().toArray();
+    int count = 0;
+    for (int total = sortedSizes[0]; total <= TermPage.MAX_BYTES; ) {
+      total += sortedSizes[++count];
+    }
+    return count == 0 ? 0 : sortedSizes[count - 1];
+  }
+
+  private static int getIdIndex(int entry) {
+    return entry >>> (BLOCK_SHIFT + 1);
+  }
+}
