@@ -55,9 +55,16 @@ Reads, stages, relays, log sources and the load balancer then all avoid it by on
 executions above 128 ms, and none above 512. So most of that time precedes the handler. We suspect the cold driver, whose 550 clients also open TLS connections to random nodes.
 The workload now reconnects after an eighth of its requests, and has a relay. The gain of neither was measured.
 
-**The start itself** takes 2.2 s of CPU time on its critical path, of which 1.2 load and link classes, besides the launcher's JVM and the touching of the heap. Opening a replica of 40 million triples (540 MB)
-took 0.17 s, against 0.10 for 2 million, which suggests 2 s at 15 GB. A log voter also scans its retained log, and a killed node replays up to a minute of its write-ahead log.
-The time until a node acknowledges was not measured at full size; its log now has these phases. If it exceeds 6 s, open the segments in parallel in `RecoveredFiles`, and the log beside the replica.
+**The start itself** has 2.2 s of CPU time on its critical path, of which 1.2 load and link classes. We expected the data to explain the rest, but a node in the middle of a full-size load opened its replica
+in 1.3 s and its log in 0.1, and still took 16.8 s to listen. An empty node took as long. The cause is the heap: ZGC allocates its initial heap as shared memory, without huge pages and largely on one thread.
+
+| A node with `--memory 8g`, three alternating starts on a busy machine | Kernel CPU time, s | Until it listens, s |
+|---|---|---|
+| The whole heap, touched | 4.5, 4.5, 5.3 | 19.5, 20.2, 26.9 |
+| 512 MiB, which grows and never shrinks | 0.5, 0.5, 0.6 | 11.5, 9.4, 12.0 |
+
+Touching was chosen for the pauses of G1, which ZGC does not have. The growth now costs an allocating thread a few milliseconds per page of 2 MiB, once; its effect on the p99 was not measured.
+A heap above 30% of the machine still starts with 4 GiB, because that is also the size to which it shrinks. A log voter also scans its retained log at the start, which was short in these runs.
 
 **A restart of all zones in turn**, of 6 nodes behind HAProxy with `stop-zone` as the only check, failed none of 13,600 requests (one run). A stopping node first reports a weight of 0 for a second,
 and hands the leadership to another zone. The machine's load average of 220 made the latencies meaningless.

@@ -61,7 +61,7 @@ final class ServerCommand implements Callable<Integer> {
             BallastFile.getPath(directory), directory.getDisk().getUsableBytes());
         BallastFile.createVoteReserve(
             BallastFile.getVoteReservePath(directory), directory.getDisk().getUsableBytes());
-        warmUp = WarmUp.prepareWarmUp(settings.shared, directory);
+        warmUp = WarmUp.prepareWarmUp(settings.shared, directory, memory.getHeapBytes());
       }
       server.setRemainingWarmUp(warmUp::getRemainingFraction);
       CompletableFuture<Void> start = server.start(ServerCommand::haltProcess);

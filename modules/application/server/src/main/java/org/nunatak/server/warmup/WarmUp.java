@@ -40,13 +40,14 @@ public final class WarmUp {
   private volatile boolean isWorkloadRunning;
 
   /** A node whose warm-up fails is only slower at first, so this throws nothing. */
-  public static WarmUp prepareWarmUp(SharedSettings settings, DataDirectory directory) {
+  public static WarmUp prepareWarmUp(
+      SharedSettings settings, DataDirectory directory, long heapBytes) {
     try {
       Duration duration =
           settings.warmUpDuration != null
               ? settings.warmUpDuration
               : getDefaultDuration(
-                  NodeMemory.getProcessHeapBytes(),
+                  heapBytes,
                   directory.countBytes(),
                   InetAddress.getByName(settings.host).isLoopbackAddress());
       // The temporary cluster would take the last space, or wait for it.
