@@ -108,6 +108,8 @@ final class TentativeDeliveryTest {
     lagging.forEach(member -> member.getMachine().crash());
     simulation.runFor(Duration.ofSeconds(1));
     slowLogDown();
+    // An acknowledgement that did not wait for the markers would precede their fsync.
+    nonVoters.forEach(member -> member.getMachine().setIoLatency(Latency.ofMicros(15_000, 16_000)));
     CompletableFuture<Runnable> rollback = new CompletableFuture<>();
     // The commit's terms may take an earlier trip through the log, of which all nodes learn.
     leader
