@@ -62,3 +62,11 @@ At 12 billion triples a node has about 400 runs per order. CPU ns per row of `Se
 | The binary heap of queries | 136 | 52 | 285 | 78 | 39 |
 | A tree of losers | 71 | 76 | 140 | 125 | 117 |
 | The same, with a runner-up after repeated wins. Chosen | 71 | 31 | 136 | 45 | 37 |
+
+## Searching a new term once
+
+A search probes the filter of every run of a shard, and a new term was searched five times: in its lookup, when each of three replicas staged it, and in the lookup of its ID.
+Search starts helped only for the shards of the parsing node itself, which are all of them on three nodes and 7% on 42. At 12 billion triples, the threads that search used 43 cores, and the parsers 17.
+
+The first lookup now returns the term count that each shard had before it, and the other four searches begin there. The counts from which the leader predicts IDs would not do:
+they are read after the search, and so rely on the leader's own check of the terms in between.

@@ -98,9 +98,7 @@ public final class LexiconStore implements Lexicon {
   public SearchStarts findSearchStarts(TermBatch terms, SearchStarts knownStarts) {
     Supplier<SearchStarts> shardEnds = recordShardEnds();
     long[] ids = findIds(terms, knownStarts);
-    long[] indexByShard = shardEnds.get().indexByShard().clone();
-    Arrays.setAll(
-        indexByShard, shard -> Math.max(indexByShard[shard], knownStarts.indexByShard()[shard]));
+    long[] indexByShard = shardEnds.get().combineWith(knownStarts).indexByShard();
     for (long id : ids) {
       if (id != TermIds.UNBOUND) {
         int shard = TermIds.getShard(id);

@@ -1,5 +1,6 @@
 package org.nunatak.lexicon;
 
+import java.util.Arrays;
 import org.nunatak.term.TermIds;
 
 /**
@@ -8,4 +9,11 @@ import org.nunatak.term.TermIds;
  */
 public record SearchStarts(long[] indexByShard) {
   public static final SearchStarts NONE = new SearchStarts(new long[TermIds.SHARD_COUNT]);
+
+  /** Returns the later index of each shard. Both must describe the same terms. */
+  public SearchStarts combineWith(SearchStarts other) {
+    long[] indexes = new long[indexByShard.length];
+    Arrays.setAll(indexes, shard -> Math.max(indexByShard[shard], other.indexByShard[shard]));
+    return new SearchStarts(indexes);
+  }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
@@ -29,8 +30,9 @@ public final class NewTermFinder {
    *
    * @param ids for each term, its ID or its placeholder in {@code newTerms}
    * @param newTerms null if all terms exist; those of a commit may include unchecked ones
+   * @param replicaStarts those that the replicas have established for {@code newTerms}
    */
-  public record Result(long[] ids, @Nullable NewTerms newTerms) {}
+  public record Result(long[] ids, @Nullable NewTerms newTerms, SearchStarts replicaStarts) {}
 
   /**
    * A replica's answer as of {@code position} or later.
@@ -39,10 +41,20 @@ public final class NewTermFinder {
    */
   record Lookup(long position, long[] values) {}
 
+  /**
+   * A lookup of a large batch, which shortens the later searches of the same terms. Needs cluster
+   * version 6.
+   */
+  record Search(TermBatch terms, SearchStarts starts) {}
+
+  /** {@code absentStarts} hold for the terms that {@code lookup} has not found. */
+  record SearchResult(Lookup lookup, SearchStarts absentStarts) {}
+
   private final GatewayContext context;
   private final MintedTermReader reader;
   private final LookupPredictor predictor = new LookupPredictor();
   private final ShardedRead<TermBatch, Lookup> lookupRead;
+  private final ShardedRead<Search, SearchResult> searchRead;
 
   NewTermFinder(GatewayContext context, RangeReader rangeReader, MintedTermReader reader) {
     this.context = context;
@@ -58,6 +70,19 @@ public final class NewTermFinder {
                         read.getTimestamp(),
                         lookUpTerms(read.getLexicon(), terms, SearchStarts.NONE)))
             .withImmediateHedges();
+    searchRead =
+        new ShardedRead<>(
+            context,
+            rangeReader,
+            RpcMethod.of("lexicon.searchNewTerms", Search.class, SearchResult.class),
+            (read, _, search) -> {
+              Supplier<SearchStarts> shardEnds = read.getLexicon().recordShardEnds();
+              Lookup lookup =
+                  new Lookup(
+                      read.getTimestamp(),
+                      lookUpTerms(read.getLexicon(), search.terms(), search.starts()));
+              return new SearchResult(lookup, shardEnds.get());
+            });
   }
 
   /**
@@ -92,7 +117,7 @@ public final class NewTermFinder {
 
   /**
    * Looks up the distinct minted {@code terms} at {@code position} or later: in the local lexicon,
-   * whose search {@code starts} shortens, then in the cache, and then on the replicas.
+   * then in the cache, and then on the replicas. {@code starts} shorten the searches.
    */
   public CompletableFuture<Result> findNewTerms(
       TermBatch terms, long position, SearchStarts starts) {
@@ -103,7 +128,7 @@ public final class NewTermFinder {
   private CompletableFuture<Result> findNewTerms(
       TermBatch terms, long position, SearchStarts starts, int @Nullable [] roles) {
     if (terms.getCount() == 0) {
-      return CompletableFuture.completedFuture(new Result(new long[0], null));
+      return CompletableFuture.completedFuture(new Result(new long[0], null, SearchStarts.NONE));
     }
     Replica replica = context.replica();
     long appliedPosition = replica.getAppliedPosition();
@@ -114,7 +139,7 @@ public final class NewTermFinder {
         appliedPosition >= position && served == replica.getServedSpans() ? served : SpanSet.EMPTY;
     if (authoritative.containsAll(Keyspace.LEXICON)) {
       return CompletableFuture.completedFuture(
-          createResult(terms, new Lookup(appliedPosition, values)));
+          createResult(terms, new Lookup(appliedPosition, values), SearchStarts.NONE));
     }
     long[] copiedIds = roles == null ? null : context.getCopies().findIds(terms);
     LongAccumulator lookupPosition = new LongAccumulator(Math::min, Long.MAX_VALUE);
@@ -140,29 +165,79 @@ public final class NewTermFinder {
         shards.add(shard);
       }
     }
-    CompletableFuture<Void> remoteLookup =
-        indexes.isEmpty()
-            ? CompletableFuture.completedFuture(null)
-            : lookupRead.read(
-                indexes.toIntArray(),
-                shards.toIntArray(),
-                position,
-                ShardedRead.getLookupBytes(terms),
-                selected -> TermShards.select(terms, selected),
-                (selected, part) -> {
-                  lookupPosition.accumulate(part.position());
-                  for (int element = 0; element < selected.length; element++) {
-                    values[selected[element]] = part.values()[element];
-                    if (roles != null) {
-                      predictor.recordLookup(roles[selected[element]], part.values()[element] > 0);
-                    }
-                    if (part.values()[element] > 0) {
-                      reader.cacheId(terms, selected[element], part.values()[element]);
-                    }
-                  }
-                });
-    return remoteLookup.thenApply(
-        _ -> createResult(terms, new Lookup(lookupPosition.get(), values)));
+    ShardedRead.ResponseConsumer<Lookup> consumer =
+        (selected, part) -> {
+          lookupPosition.accumulate(part.position());
+          for (int element = 0; element < selected.length; element++) {
+            values[selected[element]] = part.values()[element];
+            if (roles != null) {
+              predictor.recordLookup(roles[selected[element]], part.values()[element] > 0);
+            }
+            if (part.values()[element] > 0) {
+              reader.cacheId(terms, selected[element], part.values()[element]);
+            }
+          }
+        };
+    CompletableFuture<SearchStarts> replicaStarts;
+    if (indexes.isEmpty()) {
+      replicaStarts = CompletableFuture.completedFuture(SearchStarts.NONE);
+    } else if (roles == null
+        && !TermMinter.isSmall(terms)
+        && context.transport().getClusterVersion().getActiveVersion() >= 6) {
+      replicaStarts =
+          searchReplicas(
+              new Search(terms, starts),
+              indexes.toIntArray(),
+              shards.toIntArray(),
+              position,
+              consumer);
+    } else {
+      replicaStarts =
+          lookupRead
+              .read(
+                  indexes.toIntArray(),
+                  shards.toIntArray(),
+                  position,
+                  ShardedRead.getLookupBytes(terms),
+                  selected -> TermShards.select(terms, selected),
+                  consumer)
+              .thenApply(_ -> SearchStarts.NONE);
+    }
+    return replicaStarts.thenApply(
+        established -> createResult(terms, new Lookup(lookupPosition.get(), values), established));
+  }
+
+  /**
+   * Returns the starts of the absent terms. {@code indexes} must have all those of their {@code
+   * shards}.
+   */
+  private CompletableFuture<SearchStarts> searchReplicas(
+      Search search,
+      int[] indexes,
+      int[] shards,
+      long position,
+      ShardedRead.ResponseConsumer<Lookup> consumer) {
+    long[] indexByShard = new long[TermIds.SHARD_COUNT];
+    int[] shardByTerm = new int[search.terms().getCount()];
+    for (int element = 0; element < indexes.length; element++) {
+      shardByTerm[indexes[element]] = shards[element];
+    }
+    return searchRead
+        .read(
+            indexes,
+            shards,
+            position,
+            ShardedRead.getLookupBytes(search.terms()),
+            selected -> new Search(TermShards.select(search.terms(), selected), search.starts()),
+            (selected, part) -> {
+              consumer.acceptResponse(selected, part.lookup());
+              // One response has all terms of a shard, and says nothing about other shards.
+              for (int index : selected) {
+                indexByShard[shardByTerm[index]] =
+                    part.absentStarts().indexByShard()[shardByTerm[index]];
+              }
+            })
+        .thenApply(_ -> new SearchStarts(indexByShard));
   }
 
   private static long[] lookUpTerms(Lexicon lexicon, TermBatch terms, SearchStarts starts) {
@@ -176,7 +251,7 @@ public final class NewTermFinder {
   }
 
   /** A value of 0 stands for an unchecked term, whose complement is {@link NewTerms#UNCHECKED}. */
-  private static Result createResult(TermBatch terms, Lookup lookup) {
+  private static Result createResult(TermBatch terms, Lookup lookup, SearchStarts replicaStarts) {
     long[] ids = lookup.values().clone();
     IntArrayList absentIndexes = new IntArrayList(ids.length);
     LongArrayList termCounts = new LongArrayList(ids.length);
@@ -194,6 +269,7 @@ public final class NewTermFinder {
             : new NewTerms(
                 TermShards.select(terms, absentIndexes.toIntArray()),
                 termCounts.toLongArray(),
-                lookup.position()));
+                lookup.position()),
+        replicaStarts);
   }
 }

@@ -221,7 +221,8 @@ public final class TermEncoder {
           if (newTerms == null) {
             return CompletableFuture.completedFuture(found.ids());
           }
-          SearchStarts starts = shardEnds.get();
+          SearchStarts starts =
+              shardEnds.get().combineWith(knownStarts).combineWith(found.replicaStarts());
           return CompletableFuture.completedFuture(newTerms)
               .thenComposeAsync(_ -> minter.mintTerms(newTerms, starts), executor)
               .thenCompose(mintPosition ->

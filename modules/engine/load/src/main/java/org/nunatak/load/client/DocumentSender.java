@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +101,12 @@ final class DocumentSender {
     try (CountingInputStream input = new CountingInputStream(document.openStream())) {
       DocumentSplitter splitter =
           DocumentSplitter.create(input, document.getSource(), options.partByteCount());
+      Set<RemoteSession> usedSessions = new HashSet<>();
       for (int partIndex = 0; !totals.hasFailed(); partIndex++) {
+        // The rest of a pipe may take hours, and is useless if its lost parts cannot be sent again.
+        if (usedSessions.stream().anyMatch(RemoteSession::isLost)) {
+          document.checkRepeatable();
+        }
         DocumentPart part = splitter.readPart(totals.pollBuffer());
         if (part == null) {
           ByteStreams.exhaust(input);
@@ -109,6 +116,7 @@ final class DocumentSender {
           return;
         }
         TextDigest digest = sendPartIfMissing(partIndex, part, graphs);
+        usedSessions.add(partSessions.get(partIndex));
         if (!totals.hasFailed()) {
           coverage.recordReadPart(partIndex, digest);
         }

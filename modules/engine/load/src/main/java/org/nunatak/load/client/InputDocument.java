@@ -92,6 +92,13 @@ final class InputDocument implements AutoCloseable {
     return spool == null || spool.hasCopy();
   }
 
+  /** Throws unless {@link #isRepeatable}. */
+  void checkRepeatable() throws IOException {
+    if (!isRepeatable()) {
+      throw requireNonNull(spool).createMissingCopyError();
+    }
+  }
+
   /** Opens the decompressed contents. */
   InputStream openStream() throws IOException {
     readByteCount.set(0);

@@ -52,9 +52,7 @@ final class InputSpool implements AutoCloseable {
       copy = null;
     }
     if (file == null) {
-      throw new IOException(
-          "a node failed or the cluster restarted, and the input cannot be sent again, because "
-              + reasonForNoCopy);
+      throw createMissingCopyError();
     }
     // The decoder detects every other truncation, but takes an empty file for an empty input.
     if (file.length() == 0) {
@@ -66,6 +64,12 @@ final class InputSpool implements AutoCloseable {
           @Override
           public void close() {}
         });
+  }
+
+  synchronized IOException createMissingCopyError() {
+    return new IOException(
+        "a node failed or the cluster restarted, and the input cannot be sent again, because "
+            + reasonForNoCopy);
   }
 
   synchronized boolean hasCopy() {

@@ -21,6 +21,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.input.CircularInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,25 @@ class InputFaultTest {
     runLoad(format, new StallingPipe(createStreamedDocument(format)), "-");
     assertThat(cluster.readGraph(1, GRAPH).stream().sorted().map(line -> line + " .\n").toList())
         .isEqualTo(IntStream.range(0, STATEMENT_COUNT).mapToObj(LINE::formatted).toList());
+  }
+
+  @Test
+  void anEndlessPipeWithoutASpoolFailsWhenItsNodeDies() throws IOException {
+    InputStream lines =
+        new CircularInputStream(LINE.formatted(0).getBytes(StandardCharsets.UTF_8), -1);
+    AtomicBoolean isStopped = new AtomicBoolean();
+    cluster.setRequestListener((nodeIndex, methodName) -> {
+      if (methodName.equals(LoadMethods.SEND_PART.name()) && !isStopped.getAndSet(true)) {
+        cluster.stopNode(nodeIndex);
+      }
+    });
+    LoadOptions options =
+        new LoadOptions(
+            RdfFormat.NTRIPLES, GRAPH, null, List.of(), false, false, null, null, null, 32 << 10);
+    try (BulkLoad load = new BulkLoad(cluster.connect(0), List.of("-"), lines, options, _ -> {})) {
+      assertThatThrownBy(load::run)
+          .hasMessageContaining("cannot be sent again, because spooling is off");
+    }
   }
 
   /** Refuses the first transmission of each request for a part, as an overloaded node would. */
