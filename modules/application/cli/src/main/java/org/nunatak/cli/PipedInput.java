@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.nunatak.runtime.StandardInput;
 
 /**
  * The input of a write, from a pipe. Ctrl-C also ends the program that writes to the pipe, so the
@@ -36,6 +37,7 @@ final class PipedInput extends FilterInputStream {
   }
 
   static InputStream openStandardInput() {
+    StandardInput.enlargePipe();
     return guardUnlessRegular(Path.of("/dev/stdin"), new FileInputStream(FileDescriptor.in));
   }
 
