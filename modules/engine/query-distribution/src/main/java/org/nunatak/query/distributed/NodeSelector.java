@@ -67,10 +67,13 @@ final class NodeSelector {
   }
 
   /**
-   * Returns those of {@code replicas} that may take over work. A reserved one helps a lone worker.
+   * Returns those of {@code replicas} that may take over work. A slow or reserved one only helps a
+   * lone worker, because the next stage would also wait for its rows.
    */
   BitSet selectHelpers(BitSet replicas) {
-    BitSet helpers = BitSets.collect(replicas.stream().filter(workers::get));
+    BitSet helpers =
+        BitSets.collect(
+            replicas.stream().filter(node -> workers.get(node) && weights[node] > MAX_SLOW_WEIGHT));
     return helpers.cardinality() > 1
         ? helpers
         : BitSets.collect(replicas.stream().filter(node -> weights[node] > 0));

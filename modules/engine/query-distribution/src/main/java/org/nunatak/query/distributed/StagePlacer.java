@@ -101,6 +101,10 @@ final class StagePlacer {
   private final ClusterShape shape;
   private final KeyHolders holders;
   private final NodeSelector selector;
+
+  /** The nodes that may take over a piece whose keys no particular node holds. */
+  private final BitSet helpers;
+
   private final Bindings bindings;
   private final ScanSlicer slicer;
   private final ScanSamples samples;
@@ -115,6 +119,7 @@ final class StagePlacer {
     this.shape = shape;
     this.holders = holders;
     this.selector = selector;
+    this.helpers = selector.selectHelpers(selector.getWorkers());
     this.bindings = execution.getBindings();
     this.slicer = new ScanSlicer(execution, shape.isFullyReplicated());
     this.samples = samples;
@@ -218,7 +223,7 @@ final class StagePlacer {
     Layout layout = new Layout();
     Exchange partitioning = stage.partitioning();
     if (stage.isUndivided()) {
-      layout.partitions.add(Partition.placeOnNode(chooseOnlyNode(stage), selector.getWorkers()));
+      layout.partitions.add(Partition.placeOnNode(chooseOnlyNode(stage), helpers));
       return layout;
     }
     if (partitioning == null) {
@@ -274,9 +279,7 @@ final class StagePlacer {
   private Routing keepOnNodes(Layout layout) {
     for (int node = 0; node < selector.getNodeCount(); node++) {
       layout.addPartitions(
-          StagePlacement.LOCAL_PARTITIONS_PER_NODE,
-          BitSets.collect(IntStream.of(node)),
-          selector.getWorkers());
+          StagePlacement.LOCAL_PARTITIONS_PER_NODE, BitSets.collect(IntStream.of(node)), helpers);
     }
     return SINGLE_DESTINATION;
   }
@@ -284,8 +287,7 @@ final class StagePlacer {
   /** Each input of a grid has a routing of its own. */
   private Routing addCells(Grid grid, Layout layout) {
     layout.grid = grid;
-    layout.addPartitions(
-        grid.getCellCount(), selector.selectWorkers(grid.getCellCount()), selector.getWorkers());
+    layout.addPartitions(grid.getCellCount(), selector.selectWorkers(grid.getCellCount()), helpers);
     return SINGLE_DESTINATION;
   }
 
@@ -393,7 +395,7 @@ final class StagePlacer {
 
   private int[] addWorkerPartitions(Stage stage, Layout layout) {
     BitSet owners = selector.selectWorkers(stage.estimate().hashNodeCount());
-    return layout.addPartitions(countPartitions(stage, 1, owners), owners, selector.getWorkers());
+    return layout.addPartitions(countPartitions(stage, 1, owners), owners, helpers);
   }
 
   private int[] addOwnerPartitions(Stage stage, Layout layout, BitSet keyHolders, double share) {

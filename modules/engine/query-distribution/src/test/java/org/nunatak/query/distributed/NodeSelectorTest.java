@@ -32,6 +32,7 @@ class NodeSelectorTest {
   void slowReplicaTakesPartOnlyInLargeStage() {
     NodeSelector selector = createSelector(0.3, 0.9, 1.1);
 
+    assertThat(selector.selectHelpers(REPLICAS).stream()).containsExactly(1, 2);
     assertThat(selector.selectReplicas(REPLICAS, 0)).containsExactly(2);
     assertThat(selector.selectReplicas(REPLICAS, 1 << 21)).containsExactlyInAnyOrder(1, 2);
     assertThat(selector.selectReplicas(REPLICAS, 1 << 26)).containsExactly(0, 1, 2);
