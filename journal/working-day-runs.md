@@ -4,3 +4,7 @@
 
 **Question.** With validation by key, tentative delivery, one measure of speed and the first steps of stages and loads: what does a request wait for on the topology of the
 full size, and does the measure of speed find the machines whose hosts are slow? One machine cannot show either.
+
+## 12 billion triples on 48 machines
+
+**Question.** Does one load of 12 billion now fit and how long does it take, which plans break at that size, and what do the leader and the nodes spend their CPU time on?
