@@ -29,3 +29,13 @@ each waited for statistics. A profile of one node, with every shape new, had 675
 | Rounds for estimates of `<iri> ?p ?o` with inference over the Relation Ontology, repeated | 209 | 1 or 2, with 55 to 95 calls |
 
 That query still reads in 77 rounds, one branch of its union after another.
+
+On one node with 8 cores and 3 million triples, with 16 clients, in three alternating runs on a quiet machine, CPU time per query:
+
+| | 0.5.0 | With these changes and validation by key |
+|---|---|---|
+| 100,000 shapes | 1,047, 903, 942 us | 714, 675, 671 us |
+| 100 shapes | 247, 210, 221 us | 228, 234, 242 us |
+
+**The target of 400 us is missed.** These join trees cost 230 us when known, against 160 for the queries that the target came from, so a new shape adds 445 us where it added 720. The changes were not timed singly.
+Planning is now the largest part, then Jena's parser and the translation. A parser and a greedy planner of our own for plain join trees would halve it, for a second grammar.
