@@ -45,7 +45,21 @@ Five large joins of `bench` on one node took 88 instead of 82 ms of CPU time eac
 - A loop per word without a trip count, specialized for sequences without low bits, did not speed up scans (POS: 7.1 ns), and was removed.
 - Decoding the objects group by group, instead of row by row, gained nothing measurable either.
 
+## Namespaces in the lexicon
+
+A symbol has at most 8 bytes, so each IRI spent four or five codes on its namespace, and those symbols displaced the ones for local names. The table for resources now also has up to 64 namespaces,
+whose index is a term's first code, and packs a UUID that follows into 16 bytes. The lexicon of 10 million triples in one file, two runs each:
+
+| | Bytes per triple: before; after | CPU ns per term to write | To read |
+|---|---|---|---|
+| `generate` | 10.28; 9.36 | 956, 889; 805, 748 | 272, 229; 219, 240 |
+| `generate --compact` | 4.89; 4.48 | 586, 506; 513, 475 | 157, 181; 192, 175 |
+
+The first version took everything through a term's last slash, and found no namespace for IRIs like `…/411/entity`.
+With both changes, a replica of `generate` takes 18.7 instead of 22.4 bytes per triple at that size, without [stored terms](stored-terms.md). The aim was a quarter less.
+
 ## Next
 
+- A symbol table per class of literal, such as prose, sequences and keys, was estimated to save another 0.6 bytes per triple. `SymbolTable` could select it by the first code, as it does the namespace.
 - Unpack the high parts with the Vector API, once it leaves incubation.
 - The bases of the predicate and object columns take 0.7 bytes per row of SPO, and headers and the index 1.1 per triple. A dictionary of predicates per segment would save about half of the former.

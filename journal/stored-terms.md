@@ -24,11 +24,11 @@ they filled by demand, would have needed hours at full size, and were lost at ea
 |---|---|---|
 | Stored terms per row | 0.19 | 0.23 |
 | First version, bytes per row | 8.0 | 9.1 |
-| With namespaces, and without recurring literals | 3.8 | 7.6 |
-| CPU ns per row; of that, reading the lexicon | 206; 63 | 283; 93 |
+| With namespaces, and without recurring literals | 3.7 | 7.4 |
+| CPU ns per row; of that, reading the lexicon | 250; 72 | 327; 115 |
 
 - **Recurring literals.** The compact graph draws its long texts from 1,024 values, whose copies took 2.9 bytes per row. A literal that several of 512 blocks have is now left to the caches of the queries' nodes.
-- **Namespaces.** Symbols have at most 8 bytes, so an IRI with 14 random letters took 24 bytes.
+- **Namespaces.** Symbols have at most 8 bytes, so an IRI with 14 random letters took 24 bytes. The lexicon now has [namespaces](compact-blocks.md#namespaces-in-the-lexicon) too.
 - **IRIs of objects** are not stored. They would double the number of terms, and add about 2.5 bytes per row.
 - Segments with under 16 KiB of terms first got no tables. Their pages then overflowed; the threshold is now below one page.
 

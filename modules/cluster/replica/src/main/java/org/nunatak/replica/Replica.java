@@ -93,6 +93,7 @@ public final class Replica {
             this::countDiskUsers);
     getStoreMaintenance().setDiskAccount(diskAccount);
     getStoreMaintenance().setClusterVersion(transport.getClusterVersion()::getActiveVersion);
+    storage.lexicon.setClusterVersion(transport.getClusterVersion()::getActiveVersion);
     storage.lexicon.setDiskAccount(diskAccount);
     filler = new GapFiller(context, CopyLimits.fromSettings(settings));
     repairer = new DamageRepairer(context, filler);

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.DiskAccount;
@@ -89,6 +90,11 @@ public interface Lexicon extends VerifiableFiles, AutoCloseable {
 
   /** Sets the account that merges share with the other writers to the disk. Thread-safe. */
   void setDiskAccount(DiskAccount account);
+
+  /**
+   * Supplies the active cluster version. Until this call, the lexicon writes its oldest formats.
+   */
+  void setClusterVersion(IntSupplier activeVersion);
 
   /** Returns the ID of each term, or 0 for an absent one. Thread-safe. */
   default long[] findIds(TermBatch terms) {

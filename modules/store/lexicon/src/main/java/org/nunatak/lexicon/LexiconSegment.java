@@ -35,7 +35,13 @@ import org.slf4j.LoggerFactory;
 final class LexiconSegment implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LexiconSegment.class);
   private static final String SUFFIX = ".terms";
-  static final FileFormat FORMAT = new FileFormat("lexicon segment", 3);
+  static final FileFormat FORMAT = new FileFormat("lexicon segment", 4, 3);
+
+  /** The first cluster version that may store {@link Namespaces}. */
+  static final int NAMESPACE_CLUSTER_VERSION = 6;
+
+  /** Has no {@link Namespaces}. */
+  private static final FileFormat THIRD_FORMAT = new FileFormat(FORMAT.name(), 3);
 
   /** Has no {@link PrefixHashSums}. */
   private static final FileFormat SECOND_FORMAT = new FileFormat(FORMAT.name(), 2);
@@ -91,6 +97,11 @@ final class LexiconSegment implements AutoCloseable {
       file.close();
       throw new CorruptDataException("cannot read a page of " + getFileName(number), failure);
     }
+  }
+
+  /** Returns the header of the oldest version that can hold {@code tables}. */
+  static byte[] createHeader(SymbolTables tables) {
+    return (tables.resources().hasNamespaces() ? FORMAT : THIRD_FORMAT).createHeader();
   }
 
   /** Returns the metadata and the trailer. */

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
@@ -269,6 +270,11 @@ public final class LexiconStore implements Lexicon {
   @Override
   public boolean needsCheckpoint() {
     return unflushedByteCount >= termByteLimit / 2;
+  }
+
+  @Override
+  public void setClusterVersion(IntSupplier activeVersion) {
+    segments.setClusterVersion(activeVersion);
   }
 
   @Override

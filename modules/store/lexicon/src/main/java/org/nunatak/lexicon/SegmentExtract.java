@@ -78,7 +78,10 @@ final class SegmentExtract {
   private ExtractChunk readBytes(long offset, int byteLimit) {
     long remainingByteCount = footerOffset + footer.length - offset;
     byte[] bytes = new byte[(int) Math.min(byteLimit, remainingByteCount)];
-    copyOverlap(MemorySegment.ofArray(LexiconSegment.FORMAT.createHeader()), -offset, bytes);
+    copyOverlap(
+        MemorySegment.ofArray(LexiconSegment.createHeader(segment.getSymbolTables())),
+        -offset,
+        bytes);
     for (int index = 0; index < runs.size(); index++) {
       SegmentRun run = runs.get(index);
       long targetOffset = layouts.get(index).fileOffset() - offset;

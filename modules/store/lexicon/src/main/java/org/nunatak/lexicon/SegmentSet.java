@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.Codec;
@@ -66,6 +67,7 @@ final class SegmentSet {
   private final AtomicLong nextNumber = new AtomicLong();
   private Manifest savedManifest;
   private boolean hasLostSegments;
+  private volatile IntSupplier clusterVersion = () -> 0;
   private volatile DiskAccount diskAccount;
   private volatile boolean isClosed;
 
@@ -197,6 +199,10 @@ final class SegmentSet {
     }
   }
 
+  void setClusterVersion(IntSupplier activeVersion) {
+    clusterVersion = activeVersion;
+  }
+
   void setDiskAccount(DiskAccount account) {
     diskAccount = account;
   }
@@ -290,7 +296,8 @@ final class SegmentSet {
       Map<Integer, List<TermRun>> runsByShard, SymbolTables preferredTables) {
     long number = allocateNumber();
     try (DiskFile file = directory.openFile(LexiconSegment.getFileName(number))) {
-      if (!SegmentWriter.writeSegment(file, runsByShard, preferredTables, () -> isClosed)) {
+      if (!SegmentWriter.writeSegment(
+          file, runsByShard, preferredTables, clusterVersion.getAsInt(), () -> isClosed)) {
         return Optional.empty();
       }
     } catch (CorruptDataException failure) {

@@ -65,15 +65,17 @@ final class SegmentWriter {
       DiskFile file,
       Map<Integer, List<TermRun>> runsByShard,
       SymbolTables preferredTables,
+      int clusterVersion,
       BooleanSupplier isCancelled) {
     List<TermRun> runs = runsByShard.values().stream().flatMap(List::stream).toList();
     long inputByteCount = runs.stream().mapToLong(TermRun::getByteCount).sum();
     SymbolTables tables =
         inputByteCount < MIN_COMPRESSED_INPUT_BYTES
             ? SymbolTables.EMPTY
-            : preferredTables.adaptTo(sampleTerms(runs));
+            : preferredTables.adaptTo(
+                sampleTerms(runs), clusterVersion >= LexiconSegment.NAMESPACE_CLUSTER_VERSION);
     SegmentWriter writer = new SegmentWriter(new BufferedOutput(file, inputByteCount), tables);
-    writer.output.writeBytes(LexiconSegment.FORMAT.createHeader(), FileFormat.HEADER_BYTES);
+    writer.output.writeBytes(LexiconSegment.createHeader(tables), FileFormat.HEADER_BYTES);
     for (Map.Entry<Integer, List<TermRun>> entry : runsByShard.entrySet()) {
       if (isCancelled.getAsBoolean()) {
         return false;

@@ -7,7 +7,7 @@ import org.nunatak.term.Words;
 /**
  * A static table of up to 255 symbols of 1 to 8 bytes that compresses each term by itself, after
  * FSST (Boncz, Neumann and Leis, VLDB 2020). A code is one byte; {@link #ESCAPE} precedes a literal
- * byte. Immutable.
+ * byte. The codes of the table's {@link Namespaces} come first. Immutable.
  */
 final class SymbolTable {
   static final int ESCAPE = 255;
@@ -21,41 +21,58 @@ final class SymbolTable {
   /** A term that may be longer is measured first, so that its buffer does not grow by doubling. */
   private static final int MAX_UNMEASURED_BYTES = 1 << 20;
 
+  private final Namespaces namespaces;
   private final int symbolCount;
   private final long[] symbols;
   private final byte[] lengths;
 
   /** Takes symbols as little-endian integers, longest first. */
   SymbolTable(long[] symbols, byte[] lengths) {
+    this(symbols, lengths, Namespaces.EMPTY);
+  }
+
+  private SymbolTable(long[] symbols, byte[] lengths, Namespaces namespaces) {
+    this.namespaces = namespaces;
     this.symbolCount = symbols.length;
     this.symbols = Arrays.copyOf(symbols, 256);
     this.lengths = Arrays.copyOf(lengths, 256);
   }
 
   static SymbolTable read(ByteBuffer source) {
-    int count = source.getInt();
+    int namespaceCount = source.getShort();
+    int count = source.getShort();
     long[] symbols = new long[count];
     byte[] lengths = new byte[count];
     for (int code = 0; code < count; code++) {
       symbols[code] = source.getLong();
       lengths[code] = source.get();
     }
-    return count == 0 ? EMPTY : new SymbolTable(symbols, lengths);
+    return new SymbolTable(symbols, lengths, Namespaces.read(source, namespaceCount));
+  }
+
+  SymbolTable withNamespaces(Namespaces newNamespaces) {
+    return new SymbolTable(Arrays.copyOf(symbols, symbolCount), lengths, newNamespaces);
+  }
+
+  boolean hasNamespaces() {
+    return namespaces.getCount() > 0;
   }
 
   void write(ByteBuffer target) {
-    target.putInt(symbolCount);
+    // Without namespaces, these two equal the big-endian int of earlier versions.
+    target.putShort((short) namespaces.getCount()).putShort((short) symbolCount);
     for (int code = 0; code < symbolCount; code++) {
       target.putLong(symbols[code]).put(lengths[code]);
     }
+    namespaces.write(target);
   }
 
   int getSerializedSize() {
-    return Integer.BYTES + symbolCount * (Long.BYTES + 1);
+    return Integer.BYTES + symbolCount * (Long.BYTES + 1) + namespaces.getSerializedSize();
   }
 
   boolean isEmpty() {
-    return symbolCount == 0;
+    return symbolCount == 0 && !hasNamespaces();
   }
 
   long getSymbol(int code) {
@@ -67,12 +84,15 @@ final class SymbolTable {
   }
 
   boolean hasSameSymbols(SymbolTable other) {
-    return Arrays.equals(symbols, other.symbols) && Arrays.equals(lengths, other.lengths);
+    return Arrays.equals(symbols, other.symbols)
+        && Arrays.equals(lengths, other.lengths)
+        && namespaces.isEqual(other.namespaces);
   }
 
   /** Appends the decoded form of the first {@code codeCount} bytes of {@code codes}. */
   void decode(byte[] codes, int codeCount, ByteSink target) {
-    for (int index = 0; index < codeCount; ) {
+    namespaces.decodePrefix(codes, target);
+    for (int index = namespaces.getCodeCount(codes); index < codeCount; ) {
       // Reserving for a slice at a time keeps a long term from reserving 8 times its size.
       int sliceEnd = Math.min(codeCount, index + DECODE_SLICE_LENGTH);
       target.reserve((long) MAX_SYMBOL_LENGTH * (sliceEnd - index));
@@ -93,9 +113,10 @@ final class SymbolTable {
 
   /** Like {@link #decode}, but returns false if the decoded form exceeds {@code byteLimit}. */
   boolean tryDecode(byte[] codes, int codeCount, int byteLimit, ByteSink target) {
-    if ((long) MAX_SYMBOL_LENGTH * codeCount > Math.min(byteLimit, MAX_UNMEASURED_BYTES)) {
-      long byteCount = 0;
-      for (int index = 0; index < codeCount; ) {
+    long byteCount = namespaces.getDecodedLength(codes);
+    if (byteCount + (long) MAX_SYMBOL_LENGTH * codeCount
+        > Math.min(byteLimit, MAX_UNMEASURED_BYTES)) {
+      for (int index = namespaces.getCodeCount(codes); index < codeCount; ) {
         int code = codes[index] & 0xff;
         byteCount += code == ESCAPE ? 1 : lengths[code];
         index += code == ESCAPE ? 2 : 1;
@@ -167,8 +188,9 @@ final class SymbolTable {
           & 0xff;
     }
 
-    /** Appends the codes of the bytes from {@code offset} to {@code end}. */
-    void encode(byte[] bytes, int offset, int end, ByteSink target) {
+    /** Appends the codes of the term from {@code start} to {@code end}. */
+    void encode(byte[] bytes, int start, int end, ByteSink target) {
+      int offset = namespaces.encodePrefix(bytes, start, end, target);
       target.reserve(2L * (end - offset));
       byte[] output = target.bytes;
       int length = target.length;

@@ -1,5 +1,6 @@
 package org.nunatak.lexicon;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,19 @@ final class SymbolTableTrainer {
       }
     }
     return bestTable;
+  }
+
+  /** Like {@link #train}, for the remainders after the frequent namespaces of {@code samples}. */
+  static SymbolTable trainWithNamespaces(List<byte[]> samples) {
+    Namespaces namespaces = Namespaces.select(samples);
+    ByteSink codes = new ByteSink(1024);
+    List<byte[]> remainders =
+        samples.stream()
+            .map(term ->
+                Arrays.copyOfRange(
+                    term, namespaces.encodePrefix(term, 0, term.length, codes), term.length))
+            .toList();
+    return train(remainders).withNamespaces(namespaces);
   }
 
   static long getEncodedSize(SymbolTable table, List<byte[]> samples) {

@@ -42,18 +42,26 @@ record SymbolTables(SymbolTable resources, SymbolTable literals) {
   }
 
   /** Returns tables for the shuffled {@code samples}, keeping each of these that fits them. */
-  SymbolTables adaptTo(List<byte[]> samples) {
+  SymbolTables adaptTo(List<byte[]> samples, boolean allowsNamespaces) {
     return new SymbolTables(
-        chooseTable(resources, samples.stream().filter(term -> !isLiteral(term[0])).toList()),
-        chooseTable(literals, samples.stream().filter(term -> isLiteral(term[0])).toList()));
+        chooseTable(
+            resources,
+            samples.stream().filter(term -> !isLiteral(term[0])).toList(),
+            allowsNamespaces),
+        chooseTable(literals, samples.stream().filter(term -> isLiteral(term[0])).toList(), false));
   }
 
-  private static SymbolTable chooseTable(SymbolTable existingTable, List<byte[]> samples) {
+  private static SymbolTable chooseTable(
+      SymbolTable existingTable, List<byte[]> samples, boolean usesNamespaces) {
     if (samples.size() < MIN_SAMPLE_COUNT) {
       return existingTable;
     }
     int trainingCount = samples.size() * 2 / 3;
-    SymbolTable trainedTable = SymbolTableTrainer.train(samples.subList(0, trainingCount));
+    List<byte[]> training = samples.subList(0, trainingCount);
+    SymbolTable trainedTable =
+        usesNamespaces
+            ? SymbolTableTrainer.trainWithNamespaces(training)
+            : SymbolTableTrainer.train(training);
     List<byte[]> heldOut = samples.subList(trainingCount, samples.size());
     return SymbolTableTrainer.getEncodedSize(existingTable, heldOut)
             > MIN_RETRAINING_GAIN * SymbolTableTrainer.getEncodedSize(trainedTable, heldOut)

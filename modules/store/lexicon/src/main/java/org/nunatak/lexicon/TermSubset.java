@@ -253,7 +253,7 @@ public final class TermSubset {
           Arrays.copyOfRange(
               terms.data(), start, Math.min(terms.getEnd(index), start + MAX_SAMPLE_LENGTH)));
     }
-    return SymbolTables.EMPTY.adaptTo(samples);
+    return SymbolTables.EMPTY.adaptTo(samples, /* allowsNamespaces= */ false);
   }
 
   /** Some bits of {@code hash} select the shard, so they are equal throughout many files. */

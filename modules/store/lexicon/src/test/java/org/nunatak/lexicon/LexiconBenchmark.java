@@ -39,6 +39,7 @@ public final class LexiconBenchmark {
     Path directory = Files.createTempDirectory("nunatak-lexicon-benchmark");
     try (SystemEnvironment environment = new SystemEnvironment(directory);
         Lexicon lexicon = LexiconStore.open(environment, environment.getDisk(), 64 << 20)) {
+      lexicon.setClusterVersion(() -> LexiconSegment.NAMESPACE_CLUSTER_VERSION);
       LexiconBenchmark benchmark = new LexiconBenchmark(lexicon, Integer.parseInt(arguments[0]));
       benchmark.internTerms(Integer.parseInt(arguments[1]));
       benchmark.measureLookups(1);

@@ -45,6 +45,7 @@ class LexiconStoreTest {
   void openLexicon() {
     environment = new SystemEnvironment(new FileDisk(path), haltCause::set);
     lexicon = LexiconStore.open(environment, environment.getDisk(), 4 << 20);
+    lexicon.setClusterVersion(() -> LexiconSegment.NAMESPACE_CLUSTER_VERSION);
   }
 
   @AfterEach

@@ -173,6 +173,9 @@ class SegmentImportTest {
   }
 
   private static Lexicon openLexicon(SimulatedNode node) {
-    return LexiconStore.open(node.getEnvironment(), node.getEnvironment().getDisk(), 1 << 20);
+    Lexicon opened =
+        LexiconStore.open(node.getEnvironment(), node.getEnvironment().getDisk(), 1 << 20);
+    opened.setClusterVersion(() -> LexiconSegment.NAMESPACE_CLUSTER_VERSION);
+    return opened;
   }
 }

@@ -49,7 +49,7 @@ public final class TermPage {
     if (TermIds.isTemplated(id) && IriTemplates.getTemplateIndex(id) >= COMMON_TEMPLATE_COUNT) {
       return IriTemplates.getTemplateId(id);
     }
-    return TermIds.isMinted(id) ? id : TermIds.UNBOUND;
+    return TermIds.isMinted(id) && !TermIds.isLiteral(id) ? id : TermIds.UNBOUND;
   }
 
   /** Moves before the first entry of the page of a block. */
@@ -90,7 +90,9 @@ public final class TermPage {
 
   /** Adds the term of the entry to {@code target}. */
   public void decodeTerm(TermBatchBuilder target) {
-    requireNonNull(section).compressor.decodeTerm(data, termStart, termEnd, target);
+    requireNonNull(section)
+        .compressor
+        .decodeTerm(data, termStart, termEnd, column == OBJECT_COLUMN, target);
   }
 
   /**

@@ -43,6 +43,7 @@ public final class TermSectionEncoder {
   private final Long2IntOpenHashMap indexesById = new Long2IntOpenHashMap();
   private final IntArrayList lastBlocks = new IntArrayList();
 
+  private final BitSet objectIndexes = new BitSet();
   private final BitSet repeatedLiterals = new BitSet();
 
   /** For each entry: the index of its ID, its row (8 bits), and whether it is the subject. */
@@ -111,7 +112,7 @@ public final class TermSectionEncoder {
     TermBatch terms = ids.isEmpty() ? TermBatch.EMPTY : provider.findTerms(ids.toLongArray(), keys);
     if (terms.getByteCount() > 0) {
       compressor = compressor == null ? TermCompressor.train(terms) : compressor;
-      terms = compressor.encodeTerms(terms);
+      terms = compressor.encodeTerms(terms, objectIndexes::get);
     }
     for (int block = 0; block < blockLimit - firstBlock; block++) {
       pages.add(encodePage(terms, entryOffsets[block], entryOffsets[block + 1]));
@@ -123,6 +124,7 @@ public final class TermSectionEncoder {
     ids.clear();
     indexesById.clear();
     lastBlocks.clear();
+    objectIndexes.clear();
     repeatedLiterals.clear();
     entries.clear();
     int[] entryOffsets = new int[blockLimit - firstBlock + 1];
@@ -158,6 +160,7 @@ public final class TermSectionEncoder {
       idIndex = ids.size();
       ids.add(id);
       lastBlocks.add(block);
+      objectIndexes.set(idIndex, !isSubject);
     } else if (lastBlocks.set(idIndex, block) == block) {
       return;
     } else if (!isSubject) {
