@@ -28,7 +28,7 @@ import org.nunatak.storage.key.KeyInterval;
  */
 final class TreeRead {
   /** More nodes amortize their round, and a LIMIT may end the query before it needs them. */
-  static final int MAX_NODE_COUNT = 256;
+  static final int MAX_NODE_COUNT = 512;
 
   /** The bound on the rows and prefixes of one reply, which is read on the network thread. */
   private static final int MAX_WORK = 8192;
