@@ -10,7 +10,7 @@ they filled by demand, would have needed hours at full size, and were lost at ea
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where | A section inside the SPO segment | A derived file per segment can be deleted when the disk fills. But staging, seals, copies of loads, transfers and the manifest would each have to know it; bytes inside the segment pass through all of them unchanged |
-| A load's source | The task that encodes a final segment fetches its terms from the lexicon: once for all replicas, in one batch per 131,072 rows | The parser has the bytes, but they would travel through the sorted runs and the shuffle, which would grow by 11 to 17 bytes per triple, from 13 |
+| A load's source | The task that encodes a final segment fetches its terms from the lexicon: once for all replicas, in batches of about 1 MiB | The parser has the bytes, but they would travel through the sorted runs and the shuffle, which would grow by 11 to 17 bytes per triple, from 13 |
 | A commit's source | The log, which brings a commit's new terms to its SPO replicas. A flush starts a fetch of the others, and the next compaction stores those | Waiting for the fetch would make checkpoints depend on other nodes |
 | Key of a term | The row: 2 bytes per term, with its length | Sorted IDs took 10 |
 | Damage | The page reads as empty, and nothing is repaired | Treating it like a block would make a node with the only copy refuse to start, for data that the lexicon has |
@@ -25,11 +25,14 @@ they filled by demand, would have needed hours at full size, and were lost at ea
 | Stored terms per row | 0.19 | 0.23 |
 | First version, bytes per row | 8.0 | 9.1 |
 | With namespaces, and without recurring literals | 3.7 | 7.4 |
-| CPU ns per row; of that, reading the lexicon | 250; 72 | 327; 115 |
+| With bounded batches, as built | 4.2 | 8.3 |
+| CPU ns per row; of that, reading the lexicon | 230; 68 | 345; 113 |
 
-- **Recurring literals.** The compact graph draws its long texts from 1,024 values, whose copies took 2.9 bytes per row. A literal that several of 512 blocks have is now left to the caches of the queries' nodes.
+- **Recurring literals.** The compact graph draws its long texts from 1,024 values, whose copies took 2.9 bytes per row. A long literal that recurs in a segment is now left to the caches of the queries' nodes.
 - **Namespaces.** Symbols have at most 8 bytes, so an IRI with 14 random letters took 24 bytes. The lexicon now has [namespaces](compact-blocks.md#namespaces-in-the-lexicon) too.
 - **IRIs of objects** are not stored. They would double the number of terms, and add about 2.5 bytes per row.
+- **Memory.** With fixed batches and pages, long literals could take about 90 MB per merging thread, against a budget of 11 MB on a small heap. Batches now adapt to the terms, and a section is bounded.
+  That cost bytes, probably because the tables are trained on the first batch, and the segments of so small a graph mix several kinds of subjects.
 - Segments with under 16 KiB of terms first got no tables. Their pages then overflowed; the threshold is now below one page.
 
 ## Checks

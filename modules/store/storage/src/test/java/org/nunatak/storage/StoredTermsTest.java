@@ -163,6 +163,34 @@ final class StoredTermsTest {
   }
 
   @Test
+  void termsStayWithinTheByteLimitAndAreRequestedInBoundedBatches() {
+    List<Key> keys = createKeys(0, 80_000, 1);
+    byte[] rows = encodeSegment(keys, TermProvider.NONE);
+    Random random = new Random(2);
+    TermProvider longTerms =
+        createProvider(id ->
+            TermIds.isLiteral(id)
+                ? NodeFactory.createLiteralString(new BigInteger(400, random).toString(16))
+                : createTerm(id));
+    List<Integer> batchSizes = new ArrayList<>();
+
+    byte[] segment =
+        TermSectionEncoder.addTerms(
+            rows,
+            (ids, interval) -> {
+              TermBatch terms = longTerms.findTerms(ids, interval);
+              batchSizes.add(terms.getByteCount());
+              return terms;
+            },
+            1 << 20);
+
+    assertThat(segment.length - rows.length).isBetween(900_000, 1_100_000);
+    assertThat(batchSizes.subList(1, batchSizes.size()))
+        .hasSizeGreaterThan(3)
+        .allMatch(byteCount -> byteCount < 2 * TermSectionEncoder.REQUEST_BYTES);
+  }
+
+  @Test
   void storesNoTermsBeforeTheClusterVersionPermitsThem() {
     store.setClusterVersion(() -> SegmentFormat.COMPACT_CLUSTER_VERSION - 1);
     store.setTermProviders(LEXICON, TermProvider.NONE);

@@ -57,7 +57,7 @@ final class ShuffleTask {
     Span span = task.span();
     SegmentStager stager =
         new SegmentStager(
-            gateway,
+            writers,
             task.request().loadId(),
             task.request().shuffleId(),
             span.keyspace(),

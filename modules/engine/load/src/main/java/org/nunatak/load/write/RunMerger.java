@@ -121,7 +121,7 @@ final class RunMerger {
   private List<Receipt> stageSlice(long loadId, Span slice, SortedRuns runs) {
     SegmentStager stager =
         new SegmentStager(
-            node.getGateway(),
+            node,
             loadId,
             StagedSegments.NO_RUN_ID,
             slice.keyspace(),

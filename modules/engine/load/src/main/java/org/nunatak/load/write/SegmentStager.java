@@ -31,7 +31,7 @@ public final class SegmentStager {
   /** Encoding continues while this many segments are sent, which hides the pauses of a replica. */
   private static final int MAX_PENDING_SEGMENT_COUNT = 2;
 
-  private static final int MAX_FETCHED_TERM_BYTES = 12 << 20;
+  private static final int MAX_FETCHED_TERM_BYTES = 3 * TermSectionEncoder.REQUEST_BYTES;
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStager.class);
 
   private final Gateway gateway;
@@ -41,6 +41,7 @@ public final class SegmentStager {
   private final Deadline deadline;
   private final IntConsumer segmentListener;
   private final boolean storesTerms;
+  private final int termByteLimit;
   private final SegmentCutter cutter;
   private final List<Receipt> receipts = new ArrayList<>();
   private final Deque<CompletableFuture<Receipt>> pendingReceipts = new ArrayDeque<>();
@@ -51,13 +52,16 @@ public final class SegmentStager {
    * throw.
    */
   public SegmentStager(
-      Gateway gateway,
+      BulkWriters writers,
       long loadId,
       long runId,
       Keyspace keyspace,
       Deadline deadline,
       IntConsumer segmentListener) {
-    this.gateway = gateway;
+    gateway = writers.getGateway();
+    // The terms of the pending segments and of the current one are on the heap.
+    termByteLimit =
+        (int) Math.min(writers.getMergerBytes() / 4, TermSectionEncoder.MAX_SECTION_BYTES);
     this.loadId = loadId;
     this.runId = runId;
     this.keyspace = keyspace;
@@ -93,7 +97,10 @@ public final class SegmentStager {
 
   private void stageSegment(byte[] segment, int rowCount, Key firstKey, Key lastKey) {
     segmentListener.accept(rowCount);
-    byte[] data = storesTerms ? TermSectionEncoder.addTerms(segment, this::fetchTerms) : segment;
+    byte[] data =
+        storesTerms
+            ? TermSectionEncoder.addTerms(segment, this::fetchTerms, termByteLimit)
+            : segment;
     awaitReceipts(MAX_PENDING_SEGMENT_COUNT - 1);
     ReplicaDiskSpace.checkReserve(gateway);
     Span span = Span.of(keyspace, firstKey, Span.ofKey(keyspace, lastKey).getEnd());

@@ -6,6 +6,8 @@ import static org.nunatak.storage.segment.SegmentFormat.BLOCK_SHIFT;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,17 +26,29 @@ import org.nunatak.term.TermIds;
 
 /** Adds a {@link TermSection} to an encoded SPO segment. */
 public final class TermSectionEncoder {
-  /** The blocks whose terms are requested at once: enough to amortize a call to every replica. */
-  private static final int BLOCKS_PER_REQUEST = 512;
+  /** Bounds the memory of a segment, which is encoded and sent as one array. */
+  public static final int MAX_SECTION_BYTES = 8 << 20;
+
+  /** The expected size of the terms of one request: enough to amortize a call to every replica. */
+  public static final int REQUEST_BYTES = 1 << 20;
+
+  private static final int MIN_REQUEST_BLOCK_COUNT = 32;
+  private static final int FIRST_REQUEST_BLOCK_COUNT = 128;
+  private static final int MAX_REQUEST_BLOCK_COUNT = 512;
 
   /**
-   * A longer literal is omitted if several blocks of a request have it. Its copies would take much
-   * space, and so frequent a term is usually in the cache of the query's node.
+   * A longer literal is omitted if it recurs in the segment. Its copies would take much space, and
+   * so frequent a term is usually in the cache of the query's node.
    */
   private static final int MAX_REPEATED_TERM_BYTES = 16;
 
   private final Segment segment;
   private final TermProvider provider;
+  private final int maxPageBytes;
+
+  /** The literals of earlier requests that are too long to repeat. */
+  private final LongSet longLiteralIds = new LongOpenHashSet();
+
   private final List<byte[]> pages = new ArrayList<>();
   private @Nullable TermCompressor compressor;
 
@@ -49,7 +63,8 @@ public final class TermSectionEncoder {
   /** For each entry: the index of its ID, its row (8 bits), and whether it is the subject. */
   private final IntArrayList entries = new IntArrayList();
 
-  private TermSectionEncoder(Segment segment, TermProvider provider) {
+  private TermSectionEncoder(Segment segment, TermProvider provider, int maxPageBytes) {
+    this.maxPageBytes = maxPageBytes;
     this.segment = segment;
     this.provider = provider;
     indexesById.defaultReturnValue(-1);
@@ -57,17 +72,30 @@ public final class TermSectionEncoder {
 
   /** Returns {@code encoded} with the terms of its rows, or unchanged if its version has none. */
   public static byte[] addTerms(byte[] encoded, TermProvider provider) {
+    return addTerms(encoded, provider, MAX_SECTION_BYTES);
+  }
+
+  /** Like the other form, but omits the longest terms to stay near {@code byteLimit}. */
+  public static byte[] addTerms(byte[] encoded, TermProvider provider, int byteLimit) {
     if (provider.equals(TermProvider.NONE)) {
       return encoded;
     }
     Segment segment = new Segment(MemorySegment.ofArray(encoded), "new segment");
-    if (!segment.isCompact()) {
+    if (!segment.isCompact() || segment.getRowCount() == 0) {
       return encoded;
     }
-    TermSectionEncoder encoder = new TermSectionEncoder(segment, provider);
     int blockCount = SegmentFormat.getBlockCount(segment.getRowCount());
-    for (int block = 0; block < blockCount; block += BLOCKS_PER_REQUEST) {
-      encoder.encodePages(block, Math.min(blockCount, block + BLOCKS_PER_REQUEST));
+    TermSectionEncoder encoder =
+        new TermSectionEncoder(
+            segment, provider, Math.min(TermPage.MAX_BYTES, byteLimit / blockCount));
+    for (int block = 0, count = FIRST_REQUEST_BLOCK_COUNT; block < blockCount; ) {
+      int termBytes = encoder.encodePages(block, Math.min(blockCount, block + count));
+      block += count;
+      count =
+          Math.clamp(
+              (long) count * REQUEST_BYTES / (termBytes + 1L),
+              MIN_REQUEST_BLOCK_COUNT,
+              MAX_REQUEST_BLOCK_COUNT);
     }
     return encoder.compressor == null
         ? encoded
@@ -102,7 +130,8 @@ public final class TermSectionEncoder {
     return result;
   }
 
-  private void encodePages(int firstBlock, int blockLimit) {
+  /** Returns the uncompressed size of the terms that it has requested. */
+  private int encodePages(int firstBlock, int blockLimit) {
     int[] entryOffsets = collectEntries(firstBlock, blockLimit);
     int rowLimit = blockLimit << BLOCK_SHIFT;
     KeyInterval keys =
@@ -110,13 +139,22 @@ public final class TermSectionEncoder {
             segment.getKey(firstBlock << BLOCK_SHIFT),
             segment.getKey(Math.min(rowLimit, segment.getRowCount()) - 1).getSuccessor());
     TermBatch terms = ids.isEmpty() ? TermBatch.EMPTY : provider.findTerms(ids.toLongArray(), keys);
-    if (terms.getByteCount() > 0) {
+    int termBytes = terms.getByteCount();
+    if (termBytes > 0) {
       compressor = compressor == null ? TermCompressor.train(terms) : compressor;
       terms = compressor.encodeTerms(terms, objectIndexes::get);
     }
     for (int block = 0; block < blockLimit - firstBlock; block++) {
       pages.add(encodePage(terms, entryOffsets[block], entryOffsets[block + 1]));
     }
+    for (int index = objectIndexes.nextSetBit(0);
+        index >= 0;
+        index = objectIndexes.nextSetBit(index + 1)) {
+      if (terms.getLength(index) > MAX_REPEATED_TERM_BYTES) {
+        longLiteralIds.add(ids.getLong(index));
+      }
+    }
+    return termBytes;
   }
 
   /** Fills {@link #ids} and {@link #entries}, and returns the offsets of the blocks' entries. */
@@ -152,7 +190,7 @@ public final class TermSectionEncoder {
 
   private void addEntry(long rowId, boolean isSubject, int block, int row) {
     long id = TermPage.getStoredId(rowId, isSubject);
-    if (id == TermIds.UNBOUND) {
+    if (id == TermIds.UNBOUND || (!isSubject && longLiteralIds.contains(id))) {
       return;
     }
     int idIndex = indexesById.putIfAbsent(id, ids.size());
@@ -181,7 +219,7 @@ public final class TermSectionEncoder {
               : TermPage.getEntryBytes(length);
         });
     int maxEntrySize = findMaxEntrySize(entrySizes);
-    byte[] bytes = new byte[Math.min(Arrays.stream(entrySizes).sum(), TermPage.MAX_BYTES)];
+    byte[] bytes = new byte[Math.min(Arrays.stream(entrySizes).sum(), maxPageBytes)];
     ByteBuffer page = ByteBuffer.wrap(bytes);
     for (int i = 0; i < entrySizes.length; i++) {
       int entry = entries.getInt(firstEntry + i);
@@ -200,13 +238,13 @@ public final class TermSectionEncoder {
   }
 
   /** Returns the size of the largest entry that fits a page together with all smaller ones. */
-  private static int findMaxEntrySize(int[] entrySizes) {
-    if (Arrays.stream(entrySizes).sum() <= TermPage.MAX_BYTES) {
-      return TermPage.MAX_BYTES;
+  private int findMaxEntrySize(int[] entrySizes) {
+    if (Arrays.stream(entrySizes).sum() <= maxPageBytes) {
+      return maxPageBytes;
     }
     int[] sortedSizes = Arrays.stream(entrySizes).sorted().toArray();
     int count = 0;
-    for (int total = sortedSizes[0]; total <= TermPage.MAX_BYTES; ) {
+    for (int total = sortedSizes[0]; total <= maxPageBytes; ) {
       total += sortedSizes[++count];
     }
     return count == 0 ? 0 : sortedSizes[count - 1];
