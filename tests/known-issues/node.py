@@ -85,9 +85,13 @@ class Node:
         return [line for line in self.read_log().splitlines() if line[:1].strip()][-1]
 
     def wait_for_start(self, timeout_seconds: float = 60) -> bool:
-        """Returns whether the node is ready, and returns early if its process exits."""
-        wait_until(lambda: self.is_ready() or self.get_exit_status() is not None, timeout_seconds)
-        return self.is_ready()
+        """Returns whether the node became ready, and returns early if its process exits."""
+        return (
+            wait_until(
+                lambda: self.is_ready() or self.get_exit_status() is not None, timeout_seconds
+            )
+            and self.get_exit_status() is None
+        )
 
     def send_request(
         self,

@@ -17,7 +17,11 @@ def start_copy(harness: Harness, original: Node, host: str, *recover_options: st
     shutil.copytree(original.data_directory, directory, dirs_exist_ok=True)
     harness.require_cli("recover", directory, "--apply", *recover_options)
     copy.start_process()
-    require_condition(copy.wait_for_start(), f"the copy on {host} did not start")
+    require_condition(
+        copy.wait_for_start(),
+        f"the copy on {host} did not start, exit status {copy.get_exit_status()}:"
+        f" {copy.read_last_log_line()}",
+    )
     return copy
 
 
