@@ -107,6 +107,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [The CPU time of a short query](query-cpu-time.md)
 - [102 queries of analysts](analyst-queries.md)
 - [Keeping the cores of a large query busy](query-threads.md)
+- [A spool for searches of computed strings](search-spool.md)
 
 ## Loads and backups
 

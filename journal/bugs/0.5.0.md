@@ -25,3 +25,4 @@ Independent testers (models) found these. Each test failed before its fix.
 | Links to a collected snapshot failed for good; the dashboard jumped, cut the text of requests, and blamed the node for the connection limit of the browser |  | The current statements with a note; reserved space, an expandable text, and a message that names the limit | `WebPageUpdateTest` for the first |
 | A restore to a time had a later commit, if its archive ended under a wrong clock and the next one began after the log had released the return | Only the released record named the range | `ClockState` repeats the ranges. One table of clock epochs in place of the step matching was not built: without the matching, a time under a clock that later returned would name the wrong commits again. The [remaining rows](0.4.0/046-clock-behind-includes-later-commits.md#what-remains) each have a twin run that must answer | `fixed/test_archive_after_released_return` |
 | `DELETE WHERE { ?s :batch :b ; ?p ?o }` stalled all writers, or never committed | Beyond 4,096 lookups it depended on every statement | [Read keys](../serializable-updates.md#many-lookups) | `LargeReadSetTest` |
+| A search of a computed string got 400 or 413, or timed out | It read a pruned copy of the computing pattern | [A spool](../search-spool.md) | `ContainsDifferentialTest` |

@@ -156,7 +156,7 @@ Found while those were fixed:
 - [Until an upgrade was finalized, a restart lost the steps of the clock](0.4.0/new-clock-steps-before-finalization.md)
 - [A keyed write commits after its retry got 403 (open)](0.4.0/new-commit-after-keyed-403.md)
 - [A compaction wrote more than it had reserved](0.4.0/new-compaction-exceeds-reservation.md)
-- [Each `MINUS` that searched a computed value doubled the query (open in part)](0.4.0/new-contains-copies-double.md)
+- [Each `MINUS` that searched a computed value doubled the query](0.4.0/new-contains-copies-double.md)
 - [The copy for a second search omitted the join with the first, and timed out](0.4.0/new-contains-copy-drops-selective-join.md)
 - [A string that the query had excluded removed solutions through a nested `MINUS`](0.4.0/new-contains-extra-candidates-in-minus.md)
 - [A string that the query had excluded changed a search in an `OPTIONAL`](0.4.0/new-contains-extra-candidates.md)

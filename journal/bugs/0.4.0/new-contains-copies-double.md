@@ -1,4 +1,4 @@
-# Each `MINUS` that searched a computed value doubled the query (open in part)
+# Each `MINUS` that searched a computed value doubled the query
 
 **Found by** an independent tester of answers (a model), before the release. It was a regression of [an earlier fix](new-contains-refuses-computed-values.md).
 
@@ -20,3 +20,5 @@ The complete fix is an operator that shares one evaluation between parts of a pl
 
 **Test.** In `ContainsDifferentialTest`: `answersManyConsecutiveSearches`, `copiesDoNotCountTowardTheSearchLimit`, `consecutiveSearchesMatchRegexFilters`, `searchesOfConsecutiveAssignmentsMatchRegexFilters` and
 `refusesNestedCopiesBeforeBuildingThem`, whose former query now has an answer. Also `fixed/test_nested_search_copies.py`. The open part is `tests/known-issues/test_dependent_search_copies.py`.
+
+**Since 0.6.0** [a spool](../../search-spool.md) replaces the copies, with their refusals and expected failures.

@@ -14,3 +14,5 @@ A copy also omits a `LIMIT` unless its subquery sorts on all its variables, so a
 
 **Test.** `ContainsDifferentialTest.copyRetainsSelectiveJoinWithEarlierSearch`. Its first version crossed five `VALUES` blocks, which timed out before the pruning too.
 The two remaining timeouts are the expected failures `search_copy_without_join` and `search_copy_without_limit`.
+
+**Since 0.6.0** [a spool](../../search-spool.md) replaces the copies, with their refusals and expected failures.

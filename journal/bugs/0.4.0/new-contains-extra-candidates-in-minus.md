@@ -17,3 +17,5 @@ So a subquery that sorts on all its variables now counts as reproducible (`Sorte
 0.4.0 returned `b` and `c` because its search missed computed strings. `docs/search.md` now gives the rule.
 
 **Test.** Four rows of `ContainsDifferentialTest.searchOfComputedValueFindsExpectedStrings`. One was a refusal in `RankedSearchTest.refusesMalformedSearch`, whose row now sorts on an expression that can tie.
+
+**Since 0.6.0** [a spool](../../search-spool.md) replaces the copies, with their refusals and expected failures.

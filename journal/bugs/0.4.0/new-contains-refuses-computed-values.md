@@ -26,3 +26,5 @@ The other refusals are open: `tests/known-issues/test_unrepeatable_search_value.
 **Cost.** In the forms that were refused, the searching pattern is planned twice, and the computing pattern runs once more for each search.
 
 **Test.** `ContainsDifferentialTest.searchesThatMustBindTheirVariableMatchRegexFilters` and `searchOfComputedValueFindsExpectedStrings`; `RankedSearchTest.refusesMalformedSearch` has each refusal.
+
+**Since 0.6.0** [a spool](../../search-spool.md) replaces the copies, with their refusals and expected failures.

@@ -9,3 +9,5 @@
 **Fix.** None was attempted before the release.
 
 **Test.** The expected failure `search_after_sorted_select_all`.
+
+**Since 0.6.0** [a spool](../../search-spool.md) replaces the copies, with their refusals and expected failures.

@@ -423,6 +423,7 @@ public final class ReadRecorder implements RecordingSource.Listener {
                 Pattern.Extend _,
                 Pattern.Values _,
                 Pattern.Closure _,
+                Pattern.SpoolScan _,
                 Pattern.Modifier _ -> {}
           }
         });

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -111,6 +112,17 @@ class ContainsDifferentialTest {
           { VALUES ?t { 'new gene' 'red x' } } UNION { ?t bif:contains 'red' } { VALUES ?t { 'red y' 'z' } } UNION { ?t bif:contains 'gene' } | new gene, red gene, red y
           { VALUES ?t { 'red x gene' } } UNION { ?t bif:contains 'red' } { VALUES ?t { 'red x gene' } } UNION { ?t bif:contains 'gene' } | red gene, red x gene, red x gene, red x gene
           { VALUES ?t { 'red x gene' UNDEF } { ?t bif:contains 'red' } } { VALUES ?t { 'red y gene' UNDEF } { ?t bif:contains 'gene' } } | red gene, red x gene, red y gene
+          ?s :label ?u BIND(CONCAT(?u, ' ', STRUUID()) AS ?v) MINUS { ?v bif:contains 'kinase' } BIND(?u AS ?t) | red gene
+          ?s :label ?u BIND(CONCAT(?u, ' ', STRUUID()) AS ?v) { SELECT ?v { ?v bif:contains 'gene' } } BIND(?u AS ?t) | red gene
+          GRAPH ?g { ?s :label ?u BIND(CONCAT(?u, ' ', STRUUID()) AS ?v) { SELECT ?v (COUNT(*) AS ?n) { ?v bif:contains 'gene' } GROUP BY ?v } } BIND(?u AS ?t) | named gene
+          { SELECT (GROUP_CONCAT(?u) AS ?v) { ?s :label ?u } } { SELECT ?v { ?v bif:contains 'blue AND gene' } } BIND('found' AS ?t) | found
+          { SELECT ?t { VALUES ?t { 'b' 'zzz' } } ORDER BY STRLEN(?t) LIMIT 1 } { :a a :T OPTIONAL { ?t bif:contains 'zzz' } } | b
+          { SELECT * { VALUES ?u { 'b' 'c' 'z' } } ORDER BY ?u LIMIT 1 } BIND(CONCAT(?u, 'x') AS ?t) { :a a :T OPTIONAL { ?t bif:contains 'zx' } } | bx
+          ?s :label ?t FILTER EXISTS { BIND(UCASE(?t) AS ?v) MINUS { ?v bif:contains 'kinase' } } | red gene
+          ?s :label ?t FILTER EXISTS { BIND(CONCAT(?t, ' ', STRUUID()) AS ?v) { SELECT ?v { ?v bif:contains 'blue' } } } | Blue Kinase
+          VALUES (?s ?t) { (:a 'a') (:c 'c') (UNDEF 'any') } FILTER EXISTS { ?s :label ?u BIND(CONCAT(?u, ' ', STRUUID()) AS ?v) { SELECT ?v { ?v bif:contains 'gene' } } } | c, any
+          VALUES (?s ?t) { (:a 'a') (:c 'c') (UNDEF 'any') } FILTER NOT EXISTS { ?s :label ?u BIND(CONCAT(?u, ' ', STRUUID()) AS ?v) MINUS { ?v bif:contains 'red OR blue' } } | a, c, any
+          VALUES ?t { 'new gene' } FILTER EXISTS { VALUES ?t { UNDEF } MINUS { ?t bif:contains 'gene' } } | new gene
           """)
   void searchOfComputedValueFindsExpectedStrings(String pattern, String expectedStrings) {
     assertThat(cluster.selectLines(PREFIXES + "SELECT ?t { %s }".formatted(pattern)))
@@ -136,6 +148,12 @@ class ContainsDifferentialTest {
         ContainsDifferentialTest::generateConsecutiveAssignments);
   }
 
+  /** Each string has a suffix that no second evaluation of its BIND would repeat. */
+  @Test
+  void searchesOfRandomStringsMatchRegexFilters() {
+    compareQueries("?s ?t ?hit0 ?hit1 ?hit2", ContainsDifferentialTest::generateRandomAssignments);
+  }
+
   @ParameterizedTest
   @Timeout(60)
   @ValueSource(
@@ -144,7 +162,9 @@ class ContainsDifferentialTest {
         "OPTIONAL { ?t bif:contains 'word#' BIND(STRLEN(?t) AS ?length#) } FILTER(!BOUND(?length#))",
         "BIND(LCASE(?t) AS ?t#) MINUS { ?t# bif:contains 'word#' }",
         "BIND(LCASE(?t) AS ?t#) OPTIONAL { ?t# bif:contains 'word#' BIND(STRLEN(?t#) AS ?length#) } FILTER(!BOUND(?length#))",
-        "BIND(CONCAT(?t, ' x') AS ?t#) { SELECT ?t# { ?t# bif:contains 'x NOT word#' } }"
+        "BIND(CONCAT(?t, ' x') AS ?t#) { SELECT ?t# { ?t# bif:contains 'x NOT word#' } }",
+        "BIND(CONCAT(?t, COALESCE(STR(?length@), '')) AS ?t#) OPTIONAL { ?t# bif:contains 'word#' BIND(STRLEN(?t#) AS ?length#) } FILTER(!BOUND(?length#))",
+        "BIND(LCASE(COALESCE(?t@, ?t)) AS ?t#) { SELECT ?t# { ?t# bif:contains 'gene' } }"
       })
   void answersManyConsecutiveSearches(String clause) {
     assertThat(cluster.selectLines(repeatClause(clause, 24))).containsExactly("\"new gene\"");
@@ -159,10 +179,10 @@ class ContainsDifferentialTest {
         .containsExactlyInAnyOrder("\"new gene\"", "\"word1\"", "\"word23\"");
   }
 
-  /** Without the join, the copy for the second search has 900 million rows. */
+  /** Without the first search, or without the limits, a join has 900 million rows. */
   @Test
   @Timeout(60)
-  void copyRetainsSelectiveJoinWithEarlierSearch(@TempDir Path directory) {
+  void searchesDoNotEnlargeTheJoinThatComputesTheirValue(@TempDir Path directory) {
     String update =
         IntStream.range(0, 30_000)
             .mapToObj(":n%1$d :label 'word%1$d gene' ; :name 'other%1$d' ."::formatted)
@@ -176,11 +196,19 @@ class ContainsDifferentialTest {
           { SELECT ?pair { ?pair bif:contains 'other9' } }
         }
         """;
+    String limitedQuery =
+        """
+        SELECT ?pair {
+          { SELECT ?label { [] :label ?label } LIMIT 2 } { SELECT ?name { [] :name ?name } LIMIT 2 }
+          BIND(CONCAT(?label, ' ', ?name) AS ?pair) MINUS { ?pair bif:contains 'absent' }
+        }
+        """;
     try (TestCluster largeCluster = new TestCluster(directory, 1)) {
       largeCluster.runUpdate(PREFIXES + update);
 
       assertThat(largeCluster.selectLines(PREFIXES + query))
           .containsExactly("\"word7 gene other9\"");
+      assertThat(largeCluster.selectLines(PREFIXES + limitedQuery)).hasSize(4);
     }
   }
 
@@ -196,10 +224,9 @@ class ContainsDifferentialTest {
   @Test
   @Timeout(60)
   void refusesNestedCopiesBeforeBuildingThem() {
-    String clause =
-        "BIND(CONCAT(?t, STR(?length@)) AS ?t#) OPTIONAL { ?t# bif:contains 'word#' BIND(STRLEN(?t#) AS ?length#) }";
-
-    assertThatThrownBy(() -> cluster.selectLines(repeatClause(clause, 24)))
+    String pattern =
+        "VALUES ?t { 'a' } MINUS { { ?t bif:contains 'a' } UNION { ".repeat(24) + "} }".repeat(24);
+    assertThatThrownBy(() -> cluster.selectLines(PREFIXES + "ASK { %s }".formatted(pattern)))
         .hasMessageContaining("limit of 256 text searches, including the copies");
   }
 
@@ -362,6 +389,22 @@ class ContainsDifferentialTest {
       variables.addAll(List.of("?t" + suffix, "?hit" + suffix));
     }
     return new Variants(actual.toString(), expected.toString());
+  }
+
+  private static Variants generateRandomAssignments(Random random) {
+    Variants pattern = generateConsecutiveAssignments(random);
+    UnaryOperator<String> addSuffixes =
+        text -> text.replaceAll("'\\) AS \\?t(\\d)", " ', STRUUID()) AS ?t$1");
+    // The length of a UUID is constant, so ?hit0 to ?hit2 are repeatable.
+    return new Variants(addSuffixes.apply(pattern.actual()), addSuffixes.apply(pattern.expected()))
+        .embedIn(
+            chooseElement(
+                random,
+                List.of(
+                    "%s",
+                    "GRAPH ?graph { %s }",
+                    "VALUES ?s { :a :d UNDEF } FILTER EXISTS { %s }",
+                    "?s a :T OPTIONAL { ?s :synonym ?t } FILTER NOT EXISTS { %s }")));
   }
 
   private static String generateBoundSource(Random random) {

@@ -279,11 +279,6 @@ class RankedSearchTest {
           ?s text:query (:label ?words) | ?words
           ?s text:query ('a' 'highlight:') | highlight:
           (?s 1) text:query 'a' | subject of text:query
-          BIND(STRUUID() AS ?l) MINUS { ?l bif:contains 'a' } | cannot search ?l, because its value depends
-          { SELECT ?x { ?s :label ?x } LIMIT 1 } BIND(UCASE(?x) AS ?l) { ?s :label [] OPTIONAL { ?l bif:contains 'a' } } | cannot search ?l, because its value depends
-          { SELECT ?l { VALUES ?l { 'b' 'z' } } ORDER BY STRLEN(?l) LIMIT 1 } { ?s :label [] OPTIONAL { ?l bif:contains 'z' } } | cannot search ?l, because its value depends
-          { SELECT (GROUP_CONCAT(?x) AS ?l) { ?s :label ?x } } { SELECT ?l { ?l bif:contains 'a' } } | cannot search ?l, because its value depends
-          ?s :label ?x FILTER EXISTS { BIND(UCASE(?x) AS ?l) MINUS { ?l bif:contains 'a' } } | cannot search ?l, because its value depends
           { BIND('a' AS ?l) } UNION { ?l bif:contains 'a' } { BIND('b' AS ?l) } UNION { ?l bif:contains 'b' FILTER(?l != '') } | cannot search ?l, because both sides
           ?s ?p ?o . ?o bif:contains 'a near b' | NEAR
           ?s :absent ?o FILTER(bif:contains(?o, 'a or')) | 'a or'

@@ -42,7 +42,9 @@ final class QueryTraits {
             IntStream.range(0, symbols.getSlotCount()).filter(symbols::needsStoreIds).toArray());
   }
 
-  /** Returns whether every node gives each expression the same value, and no SERVICE is called. */
+  /**
+   * Returns whether every node gives each expression the same value, without a SERVICE or spool.
+   */
   boolean isPortable() {
     return isPortable;
   }
@@ -98,7 +100,7 @@ final class QueryTraits {
           group.calls().stream()
               .filter(call -> call.function() != null)
               .forEach(call -> addComputedSlots(call.resultSlot()));
-      case Pattern.Service _ -> isPortable = false;
+      case Pattern.Service _, Pattern.SpoolScan _ -> isPortable = false;
       case Pattern.Quad _, Pattern.Union _, Pattern.Distinct _, Pattern.Slice _ -> {}
     }
   }

@@ -1,5 +1,6 @@
 package org.nunatak.query.algebra;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.nunatak.query.algebra.SlotFormulas.createFormula;
 import static org.nunatak.query.algebra.SlotFormulas.createVariable;
 
@@ -99,6 +100,12 @@ final class CorrelatedMinus {
               slot);
       case Pattern.Service service ->
           copyValue(replaceOutput(service, slot, copySlot), copySlot, slot);
+      case Pattern.SpoolScan scan -> {
+        // A reference is always below a DISTINCT.
+        checkState(scan.isDefinition());
+        scan.spool().setPattern(rewrite.apply(scan.spool().getPattern()));
+        yield Patterns.createSpoolDefinition(scan.spool());
+      }
       // As a further key, the copy would divide a group of the substituted value.
       case Pattern.Group _,
           Pattern.Distinct _,

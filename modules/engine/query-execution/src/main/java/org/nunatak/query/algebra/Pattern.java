@@ -108,6 +108,14 @@ public sealed interface Pattern {
   /** Evaluates {@code input} once for each substitution of named graphs for {@code graphSlots}. */
   record PerGraph(Pattern input, SlotSet graphSlots, Scope scope) implements Pattern {}
 
+  /**
+   * The solutions of a spool, projected on the possible slots of {@code scope}.
+   *
+   * @param isDefinition true for the one scan that counts as the parent of the spool's pattern, so
+   *     that a traversal visits it once
+   */
+  record SpoolScan(Spool spool, boolean isDefinition, Scope scope) implements Pattern {}
+
   /** An operator that needs all solutions of its input, and so ends a subquery. */
   sealed interface Modifier extends Pattern {
     Pattern input();

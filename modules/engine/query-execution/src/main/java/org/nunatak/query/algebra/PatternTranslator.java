@@ -20,6 +20,7 @@ import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpGraph;
 import org.apache.jena.sparql.algebra.op.OpGroup;
 import org.apache.jena.sparql.algebra.op.OpJoin;
+import org.apache.jena.sparql.algebra.op.OpLabel;
 import org.apache.jena.sparql.algebra.op.OpLeftJoin;
 import org.apache.jena.sparql.algebra.op.OpMinus;
 import org.apache.jena.sparql.algebra.op.OpModifier;
@@ -90,6 +91,12 @@ final class PatternTranslator {
       case OpTable table -> translateTable(table.getTable());
       case OpGraph graph -> translateGraph(graph);
       case OpService service -> translateService(service);
+      case OpLabel label when label.getObject() instanceof Spool.Definition(int number) ->
+          translateSpool(number, label.getSubOp());
+      case OpLabel label when label.getObject() instanceof Spool.Reference(int number) ->
+          Patterns.createSpoolReference(
+              names.symbols().getSpool(number),
+              translatePattern(label.getSubOp()).scope().possible().union(names.graphSlots()));
       case OpGroup group -> new ModifierTranslator(names).translateGroup(group);
       case OpModifier modifier -> new ModifierTranslator(names).translateSelect(modifier);
       case OpNull _ -> Patterns.createValues(new int[0], List.of());
@@ -210,6 +217,16 @@ final class PatternTranslator {
       result = extendPattern(result, names.getSlot(variable), expression);
     }
     return result;
+  }
+
+  private Pattern translateSpool(int number, Op op) {
+    Pattern pattern = translateInGraph(op);
+    // The spool has the solutions of all graphs, and each scan joins on the graph.
+    SlotSet parameterSlots =
+        names.outerSlots().intersect(pattern.scope().mentioned()).subtract(names.graphSlots());
+    Spool spool = new Spool(pattern, parameterSlots);
+    names.symbols().setSpool(number, spool);
+    return Patterns.createSpoolDefinition(spool);
   }
 
   private Pattern translateTable(Table table) {

@@ -152,6 +152,23 @@ public final class Patterns {
         input, graphSlots, scope.projectSlots(scope.possible(), graphSlots));
   }
 
+  static Pattern createSpoolDefinition(Spool spool) {
+    Scope scope = spool.getPattern().scope();
+    return new Pattern.SpoolScan(
+        spool, true, createSpoolScope(spool, scope.possible()).mentionSlots(scope.mentioned()));
+  }
+
+  static Pattern createSpoolReference(Spool spool, SlotSet slots) {
+    return new Pattern.SpoolScan(spool, false, createSpoolScope(spool, slots));
+  }
+
+  private static Scope createSpoolScope(Spool spool, SlotSet slots) {
+    Scope scope = spool.getPattern().scope();
+    return Scope.ofLeaf(scope.certain().intersect(slots), scope.getBindableSlots().intersect(slots))
+        .mentionSlots(spool.getParameterSlots())
+        .addSensitiveSlots(spool.getParameterSlots());
+  }
+
   /** Returns the slots that {@code conditions} read. */
   public static SlotSet getSlots(List<Condition> conditions) {
     SlotSet slots = SlotSet.EMPTY;
@@ -220,6 +237,8 @@ public final class Patterns {
               closure.firstEdge());
       case Pattern.PerGraph perGraph -> children.add(perGraph.input());
       case Pattern.Modifier modifier -> children.add(modifier.input());
+      case Pattern.SpoolScan scan ->
+          children.add(scan.isDefinition() ? scan.spool().getPattern() : null);
       case Quad _, Values _, GraphName _, Pattern.Service _ -> {}
     }
     for (Condition condition : conditions) {

@@ -108,6 +108,7 @@ public final class Repeatability {
           Pattern.GraphName _,
           Pattern.Closure _,
           Pattern.PerGraph _,
+          Pattern.SpoolScan _,
           Pattern.Distinct _ ->
           true;
     };

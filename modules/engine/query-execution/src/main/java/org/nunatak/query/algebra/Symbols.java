@@ -1,6 +1,7 @@
 package org.nunatak.query.algebra;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class Symbols {
   private final IntArrayList useCounts = new IntArrayList();
   private final BitSet comparedConstants = new BitSet();
   private final List<RankedSearch> rankedSearches = new ArrayList<>();
+  private final Map<Integer, Spool> spoolsByNumber = new HashMap<>(0);
   private final int parameterCount;
   private final @Nullable SchemaSource schema;
   private final Determinism determinism;
@@ -91,6 +93,15 @@ public final class Symbols {
 
   SubqueryOrder getSubqueryOrder() {
     return subqueryOrder;
+  }
+
+  Spool getSpool(int number) {
+    return requireNonNull(spoolsByNumber.get(number));
+  }
+
+  /** A rewrite may have copied a definition with its references, so a number can recur. */
+  void setSpool(int number, Spool spool) {
+    spoolsByNumber.put(number, spool);
   }
 
   public int getTriplePatternCount() {

@@ -38,6 +38,8 @@ final class TotalOrder {
       case Pattern.LeftJoin join -> findInheritedKeys(join.left());
       case Pattern.Join join when join.items().size() == 1 ->
           findInheritedKeys(join.items().getFirst());
+      case Pattern.SpoolScan scan when scan.isDefinition() ->
+          findInheritedKeys(scan.spool().getPattern());
       default -> List.of();
     };
   }

@@ -100,6 +100,8 @@ final class TermColumnFinder {
           findSources(closure.edge(), closure.toSlot());
       case Pattern.Extend extend -> findSources(extend.input(), operand);
       case Pattern.PerGraph perGraph -> findSources(perGraph.input(), operand);
+      case Pattern.SpoolScan scan when scan.isDefinition() ->
+          findSources(scan.spool().getPattern(), operand);
       case Pattern.Modifier modifier -> findSources(modifier.input(), operand);
       default -> List.of();
     };

@@ -74,7 +74,9 @@ public final class PatternGraph {
               depth);
       case Pattern.Modifier modifier -> addPattern(modifier.input(), group, depth);
       case Pattern.PerGraph perGraph -> addPattern(perGraph.input(), group, depth);
-      case Pattern.GraphName _, Pattern.Service _ -> {}
+      case Pattern.SpoolScan scan when scan.isDefinition() ->
+          addPattern(scan.spool().getPattern(), Group.createRoot(), depth);
+      case Pattern.GraphName _, Pattern.Service _, Pattern.SpoolScan _ -> {}
     }
   }
 

@@ -10,16 +10,11 @@ import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineDriver;
-import org.nunatak.query.execution.PipelineRun;
-import org.nunatak.query.execution.RowBuffer;
-import org.nunatak.query.execution.RowWindow;
 import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.KeyGroups;
-import org.nunatak.query.table.LongStore;
 import org.nunatak.query.table.QueryMemory;
-import org.nunatak.query.table.RowTable;
 import org.nunatak.query.table.SlotSet;
 
 /**
@@ -96,72 +91,16 @@ public final class KeyedJoinStep extends Step {
   private boolean joinRows(PipelineDriver driver, Batch rows, BatchWriter writer) {
     Execution execution = driver.getExecution();
     QueryMemory memory = execution.getMemory();
-    FirstResults results =
+    KeyedResults results =
         execution
             .getSharedValues()
-            .getValue(this, FirstResults.class, () -> new FirstResults(memory));
-    long[][] key = getKeyColumns(rows);
-    if (results.findKey(key) == RowTable.ABSENT) {
-      Batch seed = execution.createUnitBatch();
-      seed.setColumns(keySlots, key);
-      try (RowBuffer result = new RowBuffer(memory, tableSlots.length)) {
-        Operator terminal = new RowWindow(0, Long.MAX_VALUE, result).createTerminal(tableSlots);
-        PipelineRun.runPipeline(pipeline, seed, driver.getWorker(), Long.MAX_VALUE, _ -> terminal);
-        results.addIfAbsent(key, result);
-      }
-    }
+            .getValue(
+                this,
+                KeyedResults.class,
+                () -> new KeyedResults(memory, pipeline, keySlots, tableSlots));
     try (JoinTable table = new JoinTable(memory, tableSlots, sharedSlots.length, 0)) {
-      Batch part = execution.createBatch();
-      results.replayResult(
-          key,
-          (columns, rowCount) -> {
-            part.setColumns(tableSlots, columns);
-            part.setRowCount(rowCount);
-            return table.addRows(part);
-          });
-      driver.getWorker().addWork(table.getRowCount());
+      results.pushResult(rows, driver.getWorker(), table::addRows);
       return new JoinProbe(driver, table, tableSlots, writer, null, false, false).pushBatch(rows);
-    }
-  }
-
-  /**
-   * The first complete result for each key, which is passed as the first row of its columns. Lives
-   * until the query's memory is closed. Thread-safe.
-   */
-  private final class FirstResults {
-    private final RowTable keys;
-    private final RowBuffer solutions;
-
-    /** The index in {@link #solutions} of the first row of each key, and then their count. */
-    private final LongStore startIndexes;
-
-    FirstResults(QueryMemory memory) {
-      keys = new RowTable(memory, keySlots.length);
-      solutions = new RowBuffer(memory, tableSlots.length);
-      startIndexes = new LongStore(memory, 1);
-    }
-
-    synchronized int findKey(long[][] key) {
-      return keys.findRow(key, 0, hashKey(key));
-    }
-
-    synchronized void addIfAbsent(long[][] key, RowBuffer result) {
-      keys.reserveRows(1);
-      if (keys.addRow(key, 0, hashKey(key))) {
-        startIndexes.ensureCapacity(keys.getRowCount() + 1L);
-        result.replayRows(solutions);
-        startIndexes.setValue(keys.getRowCount(), solutions.getRowCount());
-      }
-    }
-
-    synchronized void replayResult(long[][] key, RowWindow.RowConsumer consumer) {
-      int index = findKey(key);
-      solutions.replayRows(
-          (int) startIndexes.getValue(index), (int) startIndexes.getValue(index + 1L), consumer);
-    }
-
-    private static long hashKey(long[][] key) {
-      return RowTable.hashRows(key, 1, Buffers.NO_LONGS)[0];
     }
   }
 }

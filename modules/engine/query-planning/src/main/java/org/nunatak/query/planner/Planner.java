@@ -80,6 +80,7 @@ final class Planner {
   private final AggregationPlanner aggregations;
   private final EqualityPlanner equalities;
   private final ConditionPlanner conditions = new ConditionPlanner(this);
+  private final SpoolPlanner spools = new SpoolPlanner(this);
   private final IdentityHashMap<Pattern, Map<InputKey, Branch>> branches = new IdentityHashMap<>();
   private final Set<Pattern> existsPatterns = Sets.newIdentityHashSet();
   private long planBytes;
@@ -137,6 +138,10 @@ final class Planner {
 
   CostModel getCosts() {
     return costs;
+  }
+
+  PartialPlan getUnit() {
+    return unit;
   }
 
   ConditionPlanner getConditions() {
@@ -219,6 +224,12 @@ final class Planner {
   private PartialPlan chooseJoin(PartialPlan input, Pattern pattern) {
     if (input.isUnit()) {
       return passRows(input, pattern);
+    }
+    if (pattern instanceof Pattern.SpoolScan scan) {
+      SlotSet keySlots = SpoolPlanner.findKeySlots(input, scan);
+      return keySlots.isEmpty()
+          ? addHashJoin(input, scan, null)
+          : addKeyedJoin(input, scan, keySlots);
     }
     SlotSet substitutedSlots = input.getSubstitutedSlots(pattern);
     SlotSet visibleSlots = input.possible().intersect(pattern.scope().mentioned());
@@ -375,6 +386,7 @@ final class Planner {
       }
       case Pattern.Closure closure -> new ClosurePlanner(this, closure).addClosure(input);
       case Pattern.Service service -> addService(input, service);
+      case Pattern.SpoolScan scan -> spools.addScan(input, scan);
       case Pattern.PerGraph perGraph -> addPerGraph(input, perGraph);
       case Pattern.Group group when input.isUnit() ->
           aggregations.improvePlan(input, group, addModifier(input, group));

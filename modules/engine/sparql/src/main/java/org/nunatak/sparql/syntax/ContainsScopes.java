@@ -9,12 +9,9 @@ import static org.nunatak.sparql.syntax.FreeSearches.replaceSearches;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.algebra.Op;
@@ -24,6 +21,7 @@ import org.apache.jena.sparql.algebra.op.OpBGP;
 import org.apache.jena.sparql.algebra.op.OpExtend;
 import org.apache.jena.sparql.algebra.op.OpFilter;
 import org.apache.jena.sparql.algebra.op.OpJoin;
+import org.apache.jena.sparql.algebra.op.OpLabel;
 import org.apache.jena.sparql.algebra.op.OpLeftJoin;
 import org.apache.jena.sparql.algebra.op.OpMinus;
 import org.apache.jena.sparql.algebra.op.OpProject;
@@ -46,6 +44,8 @@ import org.apache.jena.sparql.syntax.ElementGroup;
 import org.apache.jena.sparql.syntax.ElementPathBlock;
 import org.apache.jena.sparql.syntax.ElementSubQuery;
 import org.nunatak.query.algebra.MentionedVariables;
+import org.nunatak.query.algebra.Repeatability;
+import org.nunatak.query.algebra.Spool;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -67,40 +67,15 @@ final class ContainsScopes {
   /** The conditions of {@link ValueTest}, which do not read the value of an enumerated string. */
   private final Set<Expr> branchConditions = Sets.newIdentityHashSet();
 
-  /** The flags of {@link #selectByBinding}. */
-  private final Map<Var, SearchCandidates.BranchFlag> branchFlags = new HashMap<>();
-
-  private final boolean prunesEarlierCopies;
-
   private int variableCount;
+  private int spoolCount;
 
-  private ContainsScopes(Set<Var> searchedVariables, boolean prunesEarlierCopies) {
-    this.prunesEarlierCopies = prunesEarlierCopies;
+  private ContainsScopes(Set<Var> searchedVariables) {
     this.searchedVariables = searchedVariables;
   }
 
-  /**
-   * A copy that retains the joins with earlier searches reads no more rows than its original, but
-   * doubles the query. Those joins are pruned only if the query is refused with them.
-   */
   static Op resolveSearches(Op pattern, Set<Var> searchedVariables) {
-    try {
-      return new ContainsScopes(searchedVariables, /* prunesEarlierCopies= */ false)
-          .resolveQuery(pattern);
-    } catch (StoreException _) {
-      return new ContainsScopes(searchedVariables, /* prunesEarlierCopies= */ true)
-          .resolveQuery(pattern);
-    }
-  }
-
-  private Op resolveQuery(Op pattern) {
-    return checkSearchCount(resolvePattern(pattern, Set.of()));
-  }
-
-  /** Only a pruned {@code pattern} may have more searches than a query as written. */
-  private Op checkSearchCount(Op pattern) {
-    TextSearchRewriter.checkSearchCount(pattern, /* isExpanded= */ prunesEarlierCopies);
-    return pattern;
+    return new ContainsScopes(searchedVariables).resolvePattern(pattern, /* isInExists= */ false);
   }
 
   /**
@@ -125,8 +100,7 @@ final class ContainsScopes {
                 path -> path.isTriple() && TextSearchRewriter.isContainsSearch(path.asTriple()));
   }
 
-  /** An enclosing EXISTS substitutes {@code outerVariables}. */
-  private Op resolvePattern(Op pattern, Set<Var> outerVariables) {
+  private Op resolvePattern(Op pattern, boolean isInExists) {
     ExprList conditions = new ExprList();
     Op remainder =
         pattern instanceof OpJoin join
@@ -134,22 +108,16 @@ final class ContainsScopes {
                 join.getLeft(),
                 extractFilters(join.getRight(), OpVars.visibleVars(join.getLeft()), conditions))
             : extractFilters(pattern, new HashSet<>(), conditions);
-    UnaryOperator<Op> resolveTest =
-        test -> {
-          Set<Var> substitutedVariables = new HashSet<>(outerVariables);
-          Operators.listInputs(pattern)
-              .forEach(input -> OpVars.visibleVars(input, substitutedVariables));
-          return resolvePattern(test, substitutedVariables);
-        };
     Op result =
         Operators.mapExpressions(
-            Operators.mapInputs(remainder, input -> resolvePattern(input, outerVariables)),
-            expression -> Operators.mapExistsPatterns(expression, resolveTest));
+            Operators.mapInputs(remainder, input -> resolvePattern(input, isInExists)),
+            expression ->
+                Operators.mapExistsPatterns(
+                    expression, test -> resolvePattern(test, /* isInExists= */ true)));
     for (Var variable : searchedVariables) {
       if (isComputed(pattern, variable)
           || Operators.listInputs(pattern).stream().anyMatch(op -> isComputed(op, variable))) {
-        result =
-            resolveOperands(resolveExists(result, variable), variable, conditions, outerVariables);
+        result = resolveOperands(resolveExists(result, variable), variable, conditions, isInExists);
       }
     }
     return conditions.isEmpty() ? result : OpFilter.filterDirect(conditions, result);
@@ -183,8 +151,7 @@ final class ContainsScopes {
   }
 
   /** Passes a computed {@code variable} from one operand of {@code pattern} to the other. */
-  private Op resolveOperands(
-      Op pattern, Var variable, ExprList conditions, Set<Var> outerVariables) {
+  private Op resolveOperands(Op pattern, Var variable, ExprList conditions, boolean isInExists) {
     if (!(pattern instanceof Op2 binary) || pattern instanceof OpUnion) {
       return pattern;
     }
@@ -201,12 +168,7 @@ final class ContainsScopes {
     Op source = leftNeedsValue ? right : left;
     Op searches = leftNeedsValue ? left : right;
     if (pattern instanceof OpMinus || !canSplit(searches, variable)) {
-      Op extended =
-          new SearchCandidates(
-                  source, searches, variable, outerVariables, branchFlags, prunesEarlierCopies)
-              .extendSearches(searches);
-      // Nested copies grow exponentially, so the limit must apply before the next one is made.
-      return checkSearchCount(selectByBinding(binary, source, variable, extended, searches));
+      return extendSearches(binary, source, searches, variable, isInExists);
     }
     if (pattern instanceof OpLeftJoin join) {
       ExprList joinConditions = new ExprList();
@@ -221,6 +183,28 @@ final class ContainsScopes {
     return leftNeedsValue
         ? binary.copy(test.splitSearches(left), test.markSource(right))
         : binary.copy(test.markSource(left), test.splitSearches(right));
+  }
+
+  /**
+   * Applies {@code operator} to {@code source} and to {@code searches} that also enumerate its
+   * strings. A copy of {@code source} can use the text index and stages, but could differ from the
+   * original, would hide the outer solution, and would double earlier searches. Then a spool
+   * serves.
+   */
+  private Op extendSearches(
+      Op2 operator, Op source, Op searches, Var variable, boolean isInExists) {
+    boolean isCopied =
+        !isInExists
+            && Repeatability.isRepeatable(source)
+            && TextSearchRewriter.countSearches(source) == 0;
+    int number = spoolCount++;
+    Op original = isCopied ? source : Spool.createDefinition(number, source);
+    Op candidates = isCopied ? source : Spool.createReference(number, variable);
+    Op extended = new SearchCandidates(variable, candidates).extendSearches(searches);
+    Op result = selectByBinding(operator, original, variable, extended, searches);
+    // Each level of nesting doubles the searches, so their limit must apply before the next one.
+    TextSearchRewriter.countSearches(result);
+    return result;
   }
 
   /**
@@ -250,8 +234,6 @@ final class ContainsScopes {
     Expr unbound = createVariable();
     Var boundFlag = createVariable().asVar();
     Var unboundFlag = createVariable().asVar();
-    branchFlags.put(boundFlag, new SearchCandidates.BranchFlag(variable, true));
-    branchFlags.put(unboundFlag, new SearchCandidates.BranchFlag(variable, false));
     Op markedSource =
         OpExtend.create(
             OpExtend.create(source, boundFlag, new E_If(isBound, unbound, NodeValue.FALSE)),
@@ -271,7 +253,7 @@ final class ContainsScopes {
     }
     boolean ignoresValue =
         switch (pattern) {
-          case OpBGP _, OpJoin _, OpSequence _, OpUnion _ -> true;
+          case OpBGP _, OpJoin _, OpSequence _, OpUnion _, OpLabel _ -> true;
           case OpFilter filter when branchConditions.containsAll(filter.getExprs().getList()) ->
               true;
           // The test branch leaves the variable unbound, so the operator must not use it.
@@ -329,7 +311,7 @@ final class ContainsScopes {
     return OpFilter.filter(condition, OpTable.unit());
   }
 
-  static StoreException createError(Var variable, String reason) {
+  private static StoreException createError(Var variable, String reason) {
     return TextQueryCall.createError(
         "bif:contains cannot search %s, because %s; write FILTER(bif:contains(%1$s, ...)) where it is bound"
             .formatted(variable, reason));

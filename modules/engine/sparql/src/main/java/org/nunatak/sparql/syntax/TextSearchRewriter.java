@@ -104,12 +104,11 @@ final class TextSearchRewriter extends TransformCopy {
     return rewriter.searchCount == 0 ? pattern : rewritten;
   }
 
-  /**
-   * Throws if {@code pattern} has more than {@link #MAX_SEARCH_COUNT} searches, or than {@link
-   * #MAX_EXPANDED_SEARCH_COUNT} if {@code isExpanded}.
-   */
-  static void checkSearchCount(Op pattern, boolean isExpanded) {
-    LocalTransformer.transformPattern(new TextSearchRewriter(isExpanded), pattern);
+  /** Returns the searches of {@code pattern}. Throws above {@link #MAX_EXPANDED_SEARCH_COUNT}. */
+  static int countSearches(Op pattern) {
+    TextSearchRewriter rewriter = new TextSearchRewriter(/* isExpanded= */ true);
+    LocalTransformer.transformPattern(rewriter, pattern);
+    return rewriter.searchCount;
   }
 
   @Override
