@@ -70,3 +70,42 @@ Search starts helped only for the shards of the parsing node itself, which are a
 
 The first lookup now returns the term count that each shard had before it, and the other four searches begin there. The counts from which the leader predicts IDs would not do:
 they are read after the search, and so rely on the leader's own check of the terms in between.
+On 9 local nodes with 40 million triples, whose shards have few runs, the searching threads went from 1.44 to 1.21 times the CPU time of the parsers, in one run each.
+
+## Measurements
+
+Nine nodes of three cores on one machine, 3 ms round trips, 32 million triples from four joined loaders after a first load of 8 million. One run each, while other work kept the machine's load at 70 to 180,
+so only the bytes are reliable. Bytes are per triple, on all nodes, until the nodes are idle.
+
+| Build | Seconds | Of which staging and merging | CPU µs per triple, until idle | Bytes written | Peak bytes | Bytes kept |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 49.7 | 11 | 16.2 | 301 | 112 | 88 |
+| The same, one node paused two thirds of the time | 69.7 | 29 | | | | |
+| The shuffle and [the pacing](load-pacing.md) | 36.9 | 4.4 | 14.2 | 274 | 103 | 93 |
+| The same, one node paused | 32.1 | 3.6 | | | | |
+| Also [one text index](text-index-build.md#standbys-copy-large-segments) | 33.5 | 4.5 | 14.0 | 264 | 106 | 93 |
+
+On 48 machines, 1 billion triples took 43 s with the shuffle alone, of which 7 s were the shuffle, at 6.5 µs each.
+
+## Planted faults
+
+| Fault | Found by |
+|---|---|
+| Tasks skip their first source | `tests/history` with late shuffle messages: 15 violations in 45 s |
+| The sealer publishes after the first seal, and names all nodes | The simulation, in seeds 2, 4, 5 and 7 |
+| The sealer waits as it should, but also names the nodes that have not sealed | Not found in 60 seeds. A named replica without a seal copies the load |
+| The search starts of a lookup are 50 too high | The simulation, in 23 of 30 seeds |
+
+`tests/history` has no graph that fills a range, so it ran the transfers in a build that took every graph for large: 89 shuffles, and no wrong state.
+One `MOVE` got 409 after its client had abandoned three attempts with the same key, which the checker allows only for large updates.
+
+## What remains
+
+| Step | How |
+|---|---|
+| Encode a load's terms once | Each replica compresses and merges the same terms, about 2 µs per triple together. One could write the lexicon file of a shard range, and the others import it as a repair does |
+| Staging during parsing | The phases are sequential. A first shuffle of the runs so far would overlap them, but its segments would overlap those of the second, and so need a merge |
+| Less temporary space | The runs, 13 bytes per triple, stay until the shuffle ends, since another attempt needs them. Compact blocks would save a quarter |
+| Disks of different sizes | The scatter evens out bytes, not free space. `StatementBalance` would need a weight per node |
+| A lexicon replica on a slow host | Staging waits for every replica that is not suspected and has no slow disk |
+| `revert`, `PUT`, the default graph, and graph operations after the first of a request | They still sort on one node. `revert` needs a `ScanAction` over differences |
