@@ -50,6 +50,18 @@ The following had 12 new terms and no filter; they are changes of the mean.
 
 While any node was silent, the leader also found the touched ranges of each commit three times. It now does so only if a range lacks its majority.
 
+## Direct commits on 501 nodes
+
+There the rounds alone take most of the leader's time, and the shorter rounds kept more commits from the relays. The same benchmark without stalls:
+
+| p50; p99 in ms | 201 nodes | 501 nodes |
+|---|---|---|
+| A wait of 4 intervals | | 56.8; 131 |
+| A wait of 1.5 intervals | 26.3; 42 | 62.2; 142 |
+| And relayed from 16 entries per round | 34.5; 49 | 41.7; 96 |
+
+So that limit applies with more than 18 relays, or about 400 nodes. No size between the two was measured.
+
 ## A zone that returns
 
 The leader sent each returning voter its backlog in eight batches of 1 MB at a time, ahead of the rounds. After an outage of 12 s, commits took a mean of 184 to 200 ms for half a second, and that grew with the outage.

@@ -32,6 +32,8 @@ Any replica's applied position counts too, so without two relays a commit waits 
 | 48 nodes | 25.5; 31 | 21.0; 26 |
 | With `stalls:28` | 40.5; 75 | 36.4; 70 |
 | And a zone down | 66.2; 127 | 53.8; 89 |
+| 201 nodes | 31.9; 55 | 27.5; 51 |
+| With `stalls:28` | 51.2; 86 | 47.2; 81 |
 
 Packets per commit are unchanged: a commit notice travels with the next round, and a marker with the group's reports.
 

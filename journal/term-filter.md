@@ -42,8 +42,21 @@ A filter that is full is read again from the start, after any open load. That, o
 | Quiet | 21.0; 26; 7.8 | 17.1; 21; 0 | 20.6; 26; 4.8 |
 | `stalls:28` | 33.3 to 36.4; 64 to 70; 8.1 to 13.6 | 27.0; 52; 0.2 | 31.3; 59; 9.5 |
 
+With [the shorter rounds](leader-peak.md#a-zone-down) too:
+
+| p50; p99 in ms; calls for terms | Lookups, long rounds | Filter, 12 new terms | Filter, 6 new and 6 old |
+|---|---|---|---|
+| 201 nodes | 27.5; 51; 14.8 | 23.8; 45; 0.2 | 26.3; 42; 11.8 |
+| With `stalls:28` | 47.2; 81; 22.0 | | 45.6; 82; 12.0 |
+| And a zone down | | | 59.2; 105; 11.5 |
+| 501 nodes, quiet | | 34.3; 74; 1.2 | [41.7; 96; 10.2](leader-peak.md#direct-commits-on-501-nodes) |
+
 **A commit that retracts old terms keeps its lookup round.** `bench` is mostly of that kind, with about half of its terms old, so the filter halves its calls and gains it 1 to 3 ms.
 Under 1% of the submissions were refused.
+
+## Checks
+
+Two faults were planted: the leader ignores the filter's answer, or does not lower the lookup's position to the filter's. In both, a replica in `TermPredictionTest` halts at a term that has two IDs.
 
 ## What remains
 

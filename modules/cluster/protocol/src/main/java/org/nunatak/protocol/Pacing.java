@@ -42,6 +42,9 @@ public final class Pacing {
   /** Bounds the batches and reports at a leader that serves each node to 10,000 per second. */
   private static final Duration MIN_DIRECT_ROUND_INTERVAL_PER_NODE = Duration.ofNanos(180_000);
 
+  /** With more relays, the rounds alone leave the leader no time for 2,000 direct commits/s. */
+  private static final int MAX_RELAY_COUNT_FOR_DIRECT_COMMITS = 18;
+
   private Pacing() {}
 
   /** Returns the interval between the leader's rounds in a cluster without relays. */
@@ -65,8 +68,15 @@ public final class Pacing {
             MIN_ROUND_INTERVAL_PER_MEMBER.multipliedBy(fanOut.memberCount())));
   }
 
-  /** Returns the entries of a paced round, at the rate that puts {@code entryCount} in another. */
+  /**
+   * Returns the entries per round above which commits travel through the relays.
+   *
+   * @param entryCount that limit for an unpaced round
+   */
   public static double scaleRoundSize(int entryCount, RelayFanOut fanOut) {
+    if (fanOut.relayCount() > MAX_RELAY_COUNT_FOR_DIRECT_COMMITS) {
+      return entryCount / 2.0;
+    }
     double ratio = (double) getRoundInterval(fanOut).toNanos() / UNPACED_ROUND_DURATION.toNanos();
     return entryCount * Math.max(1, ratio);
   }

@@ -11,4 +11,12 @@ final class PacingTest {
   void directRoundsAreSpacedOnceThereAreNonVoters(int nodeCount, long expectedMicros) {
     assertThat(Pacing.getDirectRoundInterval(nodeCount)).hasNanos(1000 * expectedMicros);
   }
+
+  @ParameterizedTest
+  @CsvSource({"3, 13, 32", "6, 25, 48", "18, 22, 57.6", "19, 22, 16"})
+  void aLeaderWithManyRelaysTakesFewerDirectCommits(
+      int relayCount, int memberCount, double expectedRoundSize) {
+    assertThat(Pacing.scaleRoundSize(32, new RelayFanOut(relayCount, memberCount)))
+        .isEqualTo(expectedRoundSize);
+  }
 }
