@@ -183,6 +183,24 @@ class FocusValidatorTest {
         .isFalse();
   }
 
+  /** After the write, neither link leads from the value's class to the class of the shape. */
+  @Test
+  void findsAValueBelowTwoRetractedSubclassLinks() {
+    MemoryData data = new MemoryData();
+    ShapeModel model =
+        data.createModel(
+            ":S sh:targetClass :Set; sh:property [ sh:path :member; sh:class :Top ] .");
+    List<Key> links =
+        data.parseQuads(":Low rdfs:subClassOf :Middle . :Middle rdfs:subClassOf :Top .");
+    data.quads.addAll(data.parseQuads(":set a :Set; :member :item . :item a :Low ."));
+    Set<Key> baseQuads = new LinkedHashSet<>(data.quads);
+    baseQuads.addAll(links);
+    SampleSource samples = data.createSamples(baseQuads, List.of(), 8);
+
+    assertThat(validateChanges(model, data, samples, List.of(), links, new PatternSet(1)))
+        .hasSize(1);
+  }
+
   @Test
   void readsOnlyTheChangedEntityInOneRound() {
     MemoryData data = new MemoryData();
