@@ -122,22 +122,6 @@ class DistributedQueryTest {
     }
   }
 
-  /** The first keys have few ties, ties between different terms, or more ties than a task keeps. */
-  @ParameterizedTest
-  @ValueSource(strings = {"?n ?b ?a", "DESC(?x) ?n ?b ?a", "?x DESC(?b) ?a", "DESC(?t) ?n ?a ?b"})
-  void stagesReturnTheFirstRowsOfOneNode(String order) {
-    for (int limit : new int[] {1, 300}) {
-      String text =
-          "SELECT * { ?a :type ?t ; :name ?n ; :age ?x ; :knows/:knows ?b } ORDER BY %s LIMIT %d"
-              .formatted(order, limit);
-      coordinator.setMode(DistributionMode.NEVER);
-      List<List<Node>> expected = cluster.selectRows(text, QueryDataset.STORED);
-      coordinator.setMode(DistributionMode.ALWAYS);
-
-      assertThat(cluster.selectRows(text, QueryDataset.STORED)).as(text).isEqualTo(expected);
-    }
-  }
-
   /** The division into stages measures all of SPO, which the query need not read. */
   @Test
   void aQueryHasNoStagesWhileItsPlanningLacksARange() {

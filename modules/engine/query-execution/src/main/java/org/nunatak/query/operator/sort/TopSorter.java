@@ -22,12 +22,6 @@ final class TopSorter implements Sorter {
   /** A smaller buffer is not reserved, so that small queries touch no shared counter. */
   private static final long UNRESERVED_BYTES = 256 << 10;
 
-  /**
-   * Up to this many rows that tie with the last needed one are kept without comparing their other
-   * keys.
-   */
-  private static final int MAX_TIED_ROW_COUNT = 4096;
-
   private final QueryTerms terms;
   private final List<Pattern.SortKey> keys;
   private final int[] slots;
@@ -87,12 +81,8 @@ final class TopSorter implements Sorter {
 
     private int rowCount;
     private boolean isSorted;
-    private boolean hasManyTies;
 
-    /**
-     * The keys of the last row that is needed so far, or only its first; null until the buffer has
-     * been full.
-     */
+    /** The keys of the last row that is needed so far; null until the buffer has been full. */
     private long @Nullable [] cutoff;
 
     TopBuffer(QueryMemory memory) {
@@ -129,38 +119,12 @@ final class TopSorter implements Sorter {
       rowCount += count;
       isSorted &= count == 0;
       if (rowCount >= capacity && rowLimit > 0) {
-        long[] lastKeys = new long[tryTrimByFirstKey(worker) ? 1 : keys.size()];
-        if (lastKeys.length == keys.size()) {
-          sortRows(worker);
-        }
-        Arrays.setAll(lastKeys, key -> columns[key][rowCount - 1]);
-        cutoff = lastKeys;
-        cutoffReporter.accept(lastKeys[0]);
-        capacity = Math.max(getFullCapacity(), 2 * rowCount);
+        sortRows(worker);
+        cutoff = new long[keys.size()];
+        Arrays.setAll(cutoff, key -> columns[key][rowCount - 1]);
+        cutoffReporter.accept(cutoff[0]);
+        capacity = getFullCapacity();
       }
-    }
-
-    /**
-     * Drops the rows whose first key follows that of the last needed one, unless too many tie with
-     * it. Comparing further keys may take calls for their terms, in each thread of each task.
-     */
-    private boolean tryTrimByFirstKey(Worker worker) {
-      if (keys.size() == 1 || !worker.getExecution().getPlanPart().isStage() || hasManyTies) {
-        return false;
-      }
-      worker.addWork(4L * rowCount);
-      SortedColumns.sortColumns(terms, keys.subList(0, 1), columns, rowCount, rowCount);
-      int[] orders =
-          TermOrder.compareTerms(
-              terms,
-              Arrays.copyOfRange(columns[0], rowLimit, rowCount),
-              columns[0][rowLimit - 1],
-              SortPass.listPasses(keys).getFirst().criterion());
-      int tiedCount = (int) Arrays.stream(orders).filter(order -> order == 0).count();
-      rowCount = rowLimit + tiedCount;
-      isSorted = false;
-      hasManyTies = tiedCount > MAX_TIED_ROW_COUNT;
-      return !hasManyTies;
     }
 
     private void reserveRows(int count) {
@@ -176,26 +140,21 @@ final class TopSorter implements Sorter {
       return Math.max(MIN_BUFFER_ROW_COUNT, 2 * rowLimit);
     }
 
-    /**
-     * Keeps those of {@code rows} that may precede the row with {@code lastKeys}, and returns their
-     * number.
-     */
+    /** Keeps those of {@code rows} that precede {@code lastKeys}, and returns their number. */
     private int selectCandidates(long[][] source, int[] rows, long[] lastKeys) {
       int[] tiedRows = rows.clone();
       int tiedCount = rows.length;
       int selectedCount = 0;
-      List<SortPass> passes = SortPass.listPasses(keys);
-      boolean keepsTies = lastKeys.length < keys.size();
-      for (SortPass pass : keepsTies ? passes.subList(0, 1) : passes) {
+      for (SortPass pass : SortPass.listPasses(keys)) {
         long[] ids = new long[tiedCount];
         Buffers.gatherValues(source[pass.column()], tiedRows, tiedCount, ids, 0);
         int[] orders =
             TermOrder.compareTerms(terms, ids, lastKeys[pass.column()], pass.criterion());
         tiedCount = 0;
         for (int i = 0; i < ids.length; i++) {
-          if (orders[i] == 0 && !keepsTies) {
+          if (orders[i] == 0) {
             tiedRows[tiedCount++] = tiedRows[i];
-          } else if (pass.getSign() * orders[i] <= 0) {
+          } else if (pass.getSign() * orders[i] < 0) {
             rows[selectedCount++] = tiedRows[i];
           }
         }
