@@ -46,6 +46,11 @@ public final class PeerMonitor {
   /** The shortest of these counts: load delays some pings, and a slow network all of them. */
   private static final int ROUND_TRIP_SAMPLE_COUNT = 9;
 
+  /**
+   * After a round trip of twice the shortest, each tick has a ping, to find out whether it lasts.
+   */
+  private static final int TICKS_PER_STEADY_PING = 3;
+
   private static final Duration MIN_PING_INTERVAL = Duration.ofMillis(40);
 
   /** Bounds the handshakes of this node and, since each has its own turn, of one that returns. */
@@ -63,6 +68,7 @@ public final class PeerMonitor {
   private final AtomicLong shortestRoundTripNanos = new AtomicLong(Long.MAX_VALUE);
   private long nextNodeNumber;
   private int tickCount;
+  private int pingCount;
   private volatile List<Long> slowDiskNodeIds = List.of();
   private volatile List<Long> lowDiskSpaceNodeIds = List.of();
 
@@ -208,16 +214,21 @@ public final class PeerMonitor {
   }
 
   private void measureOwnDelay(ClusterState state) {
-    List<Peer> references = selectReferenceNodes(state);
-    if (!references.isEmpty()) {
-      measureRoundTrip(references.get(Math.floorMod(tickCount++, references.size())));
-    }
+
     long shortestNanos =
         IntStream.range(0, ROUND_TRIP_SAMPLE_COUNT)
             .mapToLong(roundTripNanos::get)
             .min()
             .orElseThrow();
     health.setOwnDelay(wakeUpDelay.get().plusNanos(shortestNanos / 2));
+    long lastNanos =
+        roundTripNanos.get(Math.floorMod(roundTripCount.get() - 1, ROUND_TRIP_SAMPLE_COUNT));
+    if (++tickCount % TICKS_PER_STEADY_PING == 0 || lastNanos >= 2 * shortestNanos) {
+      List<Peer> references = selectReferenceNodes(state);
+      if (!references.isEmpty()) {
+        measureRoundTrip(references.get(Math.floorMod(pingCount++, references.size())));
+      }
+    }
   }
 
   /** Returns the next nodes by ID, of this zone if it has two, since distance is not slowness. */
