@@ -21,7 +21,6 @@ import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
-import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 import org.slf4j.Logger;
@@ -237,7 +236,11 @@ public final class TermFilterBuilder {
         context.getState().isDedicatedVoter(context.self().nodeId())
             ? DEDICATED_HEAP_DIVISOR
             : HEAP_DIVISOR;
-    long bitLimit = NodeMemory.getProcessHeapBytes() / divisor / TermIds.SHARD_COUNT * Byte.SIZE;
+    long bitLimit =
+        context.environment().getMemory().getHeapBytes()
+            / divisor
+            / TermIds.SHARD_COUNT
+            * Byte.SIZE;
     long bitsPerTerm = Math.min(MAX_BITS_PER_TERM, bitLimit / capacity);
     if (bitsPerTerm < MIN_BITS_PER_TERM) {
       return null;
