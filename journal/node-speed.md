@@ -19,7 +19,7 @@ It sends that with its statistics, once a second. The leader compares all delays
 - **A timer sees every pause; pings see a few.** With pauses of 30 ms for half of the time, one probe has a mean of 15 ms and a deviation of 26, so ten pings a second need many seconds.
   A late timer also counts the samples that it has missed, each with its own delay, or a long pause would count like a short one.
 - **The median of five windows of 400 ms**, so one collection of any length marks no node.
-- **The round trip** covers a slow network, which no timer sees. While either end's own traffic fills its link, the shortest round trip so far counts instead.
+- **The round trip** covers a slow network, which no timer sees. While either end's own traffic fills its link, the shortest round trip so far counts instead. A node pings three times a second, and ten times after a slow answer.
 - **Relative to the median, and bounded.** An overload of all nodes marks none. Slow, cold and unreachable nodes together are at most a third, for which a cluster is sized anyway; a tenth can be slow in any case.
   The first bound was a fifth. But on 12 real machines, 15 to 25% of the hosts were slow at a time, and two slow gateways of 42 at full weight get 5% of the queries and set the p99.
 - **A delay rises at once, and halves in 3 s.** An avoided node has less to do and looks faster, so it would otherwise oscillate.
@@ -82,5 +82,7 @@ with 2 ms of work instead of 5, which makes a speed about the share of CPU time 
 
 - **A range with two slow replicas** delays every commit to it. With a fifth of the hosts slow, that is one group in ten. Episodes last 10 to 60 s, too short to move data.
 - **Log voters are not replaced for slowness.** A host that is slow for most of ten minutes should lose its vote: keep a long average in `SlowNodeDetector`, and rank by it in `LogVoterPolicy`.
+- **A slow gateway still runs the queries that reach it**, so clients that choose nodes at random gain little. It could forward them as a dedicated node does, in `QueryRouter.listDelegates`, for one more round trip.
+- **Of the commands, only `load` chooses nodes**, and it avoids slow ones. The others use their endpoint, which can be the load balancer.
 - **`LagDetector` is still separate.** It finds replicas that apply the log late, as after a slow fsync, which no timer sees.
 - **A zone that is down for over `repair-delay` is repaired**, although it will almost certainly return. A longer delay for a whole zone would save copying a third of the data twice, at the price of a longer time with two copies.
