@@ -72,6 +72,9 @@ Through HAProxy, the query p99 of the worst 10 s was 92 ms beside commits, and 1
 We had guessed at 15 ms for the worst hosts. So the first constants left such a node a weight of 5 to 40%, and no leader would have handed over. Speeds now scale
 with 2 ms of work instead of 5, which makes a speed about the share of CPU time that the host grants. The margins were halved.
 
+**At full size**, 12 billion triples with queries and commits but no large joins or load (one run), the query p99 of the worst 10 s was 57 ms through HAProxy, and 103 with random nodes.
+That of commits was 53 and 94. The first 10 s of queries after the load had 430 ms.
+
 ## What failed
 
 - **An overloaded leader looked slow** in the simulation, because its pings queued behind its own packets, and it handed over. The real transport already reported such congestion; the simulated one now does too.
