@@ -12,6 +12,7 @@ they filled by demand, would have needed hours at full size, and were lost at ea
 | Where | A section inside the SPO segment | A derived file per segment can be deleted when the disk fills. But staging, seals, copies of loads, transfers and the manifest would each have to know it; bytes inside the segment pass through all of them unchanged |
 | A load's source | The task that encodes a final segment fetches its terms from the lexicon: once for all replicas, in batches of about 1 MiB | The parser has the bytes, but they would travel through the sorted runs and the shuffle, which would grow by 11 to 17 bytes per triple, from 13 |
 | A commit's source | The log, which brings a commit's new terms to its SPO replicas. A flush starts a fetch of the others, and the next compaction stores those | Waiting for the fetch would make checkpoints depend on other nodes |
+| A nearly full disk | A replica drops the terms of a load's further segments once that load has taken half of its free space | Keeping all. The load of 12 billion triples left the median node about 5 GB at its peak without terms, and two nodes nothing; all terms take about 3.5 GB. By an estimate, half of them now remain there |
 | Key of a term | The row: 2 bytes per term, with its length | Sorted IDs took 10 |
 | Damage | The page reads as empty, and nothing is repaired | Treating it like a block would make a node with the only copy refuse to start, for data that the lexicon has |
 | IDs that a rewind reuses | A term counts only if a live row of its block has its ID. Such a row keeps its meaning, so nothing has to be deleted | Deleting all terms at a rewind loses them for good |
@@ -34,6 +35,11 @@ they filled by demand, would have needed hours at full size, and were lost at ea
 - **Memory.** With fixed batches and pages, long literals could take about 90 MB per merging thread, against a budget of 11 MB on a small heap. Batches now adapt to the terms, and a section is bounded.
   That cost bytes, probably because the tables are trained on the first batch, and the segments of so small a graph mix several kinds of subjects.
 - Segments with under 16 KiB of terms first got no tables. Their pages then overflowed; the threshold is now below one page.
+
+## Decoding
+
+On 6 nodes with one replica, 2 million compact triples, no copies and random join shapes, a query took 0.24 rounds and 0.52 calls to decode, both directly after the load and after a restart of all nodes (one run each).
+**The aim of 0.05 rounds is missed**, presumably for the IRIs of objects. There is no run without stored terms in that setting; at full size, decoding took 0.66 rounds and 3.2 calls without them.
 
 ## Checks
 

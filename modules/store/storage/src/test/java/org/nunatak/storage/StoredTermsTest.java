@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
 import org.nunatak.storage.key.IndexOrder;
@@ -188,6 +189,25 @@ final class StoredTermsTest {
     assertThat(batchSizes.subList(1, batchSizes.size()))
         .hasSizeGreaterThan(3)
         .allMatch(byteCount -> byteCount < 2 * TermSectionEncoder.REQUEST_BYTES);
+  }
+
+  @Test
+  void aLoadDropsItsTermsOnceItHasTakenHalfOfTheFreeSpace() {
+    List<Key> firstKeys = createKeys(0, 1000, 1);
+    List<Key> lastKeys = createKeys(1000, 2000, 1);
+    byte[] firstSegment = encodeSegment(firstKeys, LEXICON);
+    store.setDiskAccount(new DiskAccount(() -> firstSegment.length - 1));
+
+    publishLoad(firstSegment, encodeSegment(lastKeys, LEXICON));
+
+    assertThat(countStoredTerms(store, firstKeys)).isEqualTo(2000);
+    assertThat(countStoredTerms(store, lastKeys)).isZero();
+    assertThat(store.getStatistics().currentBytes())
+        .isEqualTo(firstSegment.length + encodeSegment(lastKeys, TermProvider.NONE).length);
+    try (StoreView view = store.openView()) {
+      assertThat(StoreReads.readKeys(view.openCursor(ORDER, 1), KeyInterval.ALL, 64))
+          .isEqualTo(createKeys(0, 2000, 1));
+    }
   }
 
   @Test

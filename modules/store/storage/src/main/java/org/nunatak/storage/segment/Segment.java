@@ -46,6 +46,7 @@ public final class Segment {
   private final int retractionCount;
   private final int shadowedRowCount;
   private final int prefixesOffset;
+  private final int termsOffset;
   private final int locationsOffset;
   private final int entriesOffset;
   private final long minTimestamp;
@@ -100,7 +101,7 @@ public final class Segment {
     fingerprint =
         31 * index.getInt(index.limit() - Integer.BYTES)
             + footer.getInt(footer.limit() - Integer.BYTES);
-    int termsOffset = index.getInt(locationsOffset - prefixesOffset + blockCount * LOCATION_BYTES);
+    termsOffset = index.getInt(locationsOffset - prefixesOffset + blockCount * LOCATION_BYTES);
     termSection =
         Suppliers.memoize(
             () -> Optional.ofNullable(TermSection.open(this, termsOffset, prefixesOffset)));
@@ -142,6 +143,10 @@ public final class Segment {
 
   @Nullable TermSection getTermSection() {
     return termSection.get().orElse(null);
+  }
+
+  int getTermsOffset() {
+    return termsOffset;
   }
 
   int getIndexOffset() {

@@ -116,14 +116,23 @@ public final class TermSectionEncoder {
 
   private static byte[] insertSection(
       byte[] encoded, Segment segment, byte[] tables, List<byte[]> pages) {
-    byte[] section = TermSection.encodeSection(segment, tables, pages);
-    byte[] result = new byte[encoded.length + section.length];
+    return replaceSection(encoded, segment, TermSection.encodeSection(segment, tables, pages));
+  }
+
+  /** Returns {@code encoded}, whose bytes {@code segment} reads, without its terms. */
+  public static byte[] removeTerms(byte[] encoded, Segment segment) {
+    return replaceSection(encoded, segment, new byte[0]);
+  }
+
+  private static byte[] replaceSection(byte[] encoded, Segment segment, byte[] section) {
+    int termsOffset = segment.getTermsOffset();
     int indexOffset = segment.getIndexOffset();
+    byte[] result = new byte[encoded.length + section.length - (indexOffset - termsOffset)];
     ByteBuffer output = ByteBuffer.wrap(result).order(ByteOrder.LITTLE_ENDIAN);
-    output.put(encoded, 0, indexOffset).put(section);
+    output.put(encoded, 0, termsOffset).put(section);
     // The footer ends with the offset of the index and the checksum.
     output.put(encoded, indexOffset, encoded.length - indexOffset - 2 * Integer.BYTES);
-    output.putInt(indexOffset + section.length);
+    output.putInt(termsOffset + section.length);
     int footerOffset = result.length - SegmentFormat.FOOTER_BYTES;
     output.putInt(
         Checksums.computeChecksum(result, footerOffset, output.position() - footerOffset));

@@ -22,6 +22,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.CorruptDataException;
+import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.DiskFile;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
@@ -32,6 +33,7 @@ import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.segment.Segment;
+import org.nunatak.storage.segment.TermSectionEncoder;
 
 /** Keeps the segments of loads from their arrival until a checkpoint covers them. Thread-safe. */
 public final class LoadStager {
@@ -207,16 +209,36 @@ public final class LoadStager {
             + order
             + (runId == StagedSegments.NO_RUN_ID ? "" : "." + runId);
     return directory.runTask(() -> {
-      if (Segment.verifyReceivedBytes(data).getMaxTimestamp() != 0) {
+      Segment segment = Segment.verifyReceivedBytes(data);
+      if (segment.getMaxTimestamp() != 0) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT,
             "segment %d of load %d has timestamps".formatted(segmentId, loadId));
       }
-      checkDiskSpace(data.length, runId == StagedSegments.NO_RUN_ID);
-      SegmentFile file = directory.writeSegment(label, data);
+      byte[] stored =
+          segment.hasTerms() && !hasSpaceForTerms(load)
+              ? TermSectionEncoder.removeTerms(data, segment)
+              : data;
+      checkDiskSpace(stored.length, runId == StagedSegments.NO_RUN_ID);
+      SegmentFile file = directory.writeSegment(label, stored);
       directory.getDisk().syncDirectory();
       addSegment(loadId, load, segmentId, new StagedSegment(order, runId, file));
     });
+  }
+
+  /**
+   * Stored terms only save messages, so a load keeps them only until it has taken half of the free
+   * space. Its remaining rows get the rest.
+   */
+  private boolean hasSpaceForTerms(Load load) {
+    DiskAccount account = directory.getDiskAccount();
+    return account.getAvailableBytes() / account.getUserCount() > sumStagedBytes(load);
+  }
+
+  private synchronized long sumStagedBytes(Load load) {
+    return load.stagedSegments.values().stream()
+        .mapToLong(segment -> segment.file().getSegment().getByteCount())
+        .sum();
   }
 
   /** The other users of the disk stage and merge about as much as this node. */
