@@ -26,6 +26,8 @@ A throttled node now collects terms for up to half of the scheduler's backlog. E
 |---|---|
 | Joined loaders begin at evenly spaced nodes, and each uses three times its share | With random choices of two or three nodes each, some nodes had no session and others three. A loader with a slow node could not give its parts to others. Since [the shuffle](load-shuffle.md), more sessions make no more segments |
 | With about one loader per node, a loader fills its endpoint's session first | The input is 148 bytes per triple, and all messages between nodes 53. An even division would send two thirds of it through the network |
+| A loader whose endpoint does not parse uses nine other nodes evenly | At first it filled one, beside that node's own loader. At 12 billion triples, 7 of 42 endpoints counted as slow, and two nodes ran out of space while the median had 5 GB free. That this was the cause is inferred, not measured |
+| A node whose runs exceed a quarter of its free space gets no parts while another of the loader's nodes has 5% more free | A fast node otherwise fills the space that its staged segments need |
 | A loader raises the capacity of its pipe to 1 MiB | At 64 KiB the two processes woke each other every 440 triples. From `generate` to a reader that does nothing else: 326 and 366 MB/s with 11,000 waits, then 406 and 431 with 1,600 |
 | A session's parts in flight are its share of the node's workers | A longer queue on a slow node is only a longer tail |
 | Five workers per core in place of two, and 192 parts per loader in place of 64 | At full size a part took about 0.6 s, of which 40 ms were CPU time. The rest is four steps in the lexicon, each of which waits for the slowest of 42 nodes |

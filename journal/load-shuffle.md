@@ -85,7 +85,8 @@ so only the bytes are reliable. Bytes are per triple, on all nodes, until the no
 | The same, one node paused | 32.1 | 3.6 | | | | |
 | Also [one text index](text-index-build.md#standbys-copy-large-segments) | 33.5 | 4.5 | 14.0 | 264 | 106 | 93 |
 
-On 48 machines, 1 billion triples took 43 s with the shuffle alone, of which 7 s were the shuffle, at 6.5 µs each.
+On 48 machines, 1 billion triples took 43 s with the shuffle alone, of which 7 s were the shuffle, at 6.5 µs each. 12 billion took 666 s in one load, at 8.8 µs: 543 s of parsing on 35 nodes, and 100 s of the shuffle.
+That was before terms were searched once, and before the larger pipe and the compact runs.
 
 ## Planted faults
 
@@ -105,7 +106,7 @@ One `MOVE` got 409 after its client had abandoned three attempts with the same k
 |---|---|
 | Encode a load's terms once | Each replica compresses and merges the same terms, about 2 µs per triple together. One could write the lexicon file of a shard range, and the others import it as a repair does |
 | Staging during parsing | The phases are sequential. A first shuffle of the runs so far would overlap them, but its segments would overlap those of the second, and so need a merge |
-| Less temporary space | The runs, 13 bytes per triple, stay until the shuffle ends, since another attempt needs them. Compact blocks would save a quarter |
+| Less temporary space | The runs, 9 bytes per triple in compact blocks and 12 in plain ones, stay until the shuffle ends, since another attempt needs them, also after a change of the leader. If a shuffle outlasted its group, it could stage one order at a time, SPO last, and delete the runs of each finished order |
 | Disks of different sizes | The scatter evens out bytes, not free space. `StatementBalance` would need a weight per node |
 | A lexicon replica on a slow host | Staging waits for every replica that is not suspected and has no slow disk |
 | `revert`, `PUT`, the default graph, and graph operations after the first of a request | They still sort on one node. `revert` needs a `ScanAction` over differences |

@@ -61,6 +61,12 @@ final class LoadAttempt implements AutoCloseable {
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
   private static final int RETRACTION_GRAPH_COUNT = 1 << 16;
 
+  /**
+   * A loader whose endpoint does not parse adds to the input of other loaders' endpoints, so it
+   * spreads its own thinly.
+   */
+  private static final int MIN_NODE_SHARE_WITHOUT_ENDPOINT = 3;
+
   private final LoadOptions options;
   private final List<InputDocument> documents;
   private final List<DocumentSender> senders;
@@ -137,15 +143,18 @@ final class LoadAttempt implements AutoCloseable {
           preferredNodes,
           -(options.membership().index() * parsingNodeCount / options.getLoaderCount()));
     }
+    double nodeShare = SessionPool.computeNodeShare(parsingNodeCount, options.getLoaderCount());
     if (preferredNodes.remove(endpoint)) {
       preferredNodes.addFirst(endpoint);
+    } else {
+      nodeShare = Math.max(nodeShare, MIN_NODE_SHARE_WITHOUT_ENDPOINT);
     }
     preferredNodes.addAll(avoidedNodes);
     int partLimit = Math.clamp(partMemoryBytes / options.partByteCount(), 2, MAX_PART_COUNT);
     sessions =
         new SessionPool(
             preferredNodes,
-            SessionPool.computeNodeShare(parsingNodeCount, options.getLoaderCount()),
+            nodeShare,
             Math.max(1, parsingNodeCount),
             partLimit,
             this::countBusyLoaders,

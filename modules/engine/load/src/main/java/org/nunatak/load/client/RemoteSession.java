@@ -41,7 +41,7 @@ final class RemoteSession {
   private final Multiset<Thread> requestThreads = ConcurrentHashMultiset.create();
   private final AtomicBoolean isLost = new AtomicBoolean();
   private final Thread pollThread;
-  private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1);
+  private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1, 0, 0);
   private volatile boolean hasPolled;
   private volatile boolean isFull;
   private volatile @Nullable StagedData stagedData;

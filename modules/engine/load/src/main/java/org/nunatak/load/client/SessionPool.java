@@ -1,5 +1,6 @@
 package org.nunatak.load.client;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,6 +42,12 @@ final class SessionPool implements AutoCloseable {
   private static final int LOADERS_PER_NODE = 3;
 
   private static final int BUSY_PART_COUNT = 2;
+
+  /** The segments that a node must store take up to this multiple of the size of its runs. */
+  private static final int STAGED_BYTES_PER_RUN_BYTE = 4;
+
+  /** Nodes with this fraction of the most free space count as equally full. */
+  private static final double SIMILAR_FREE_SPACE_FRACTION = 0.95;
 
   private static final Duration NODE_RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -103,10 +110,11 @@ final class SessionPool implements AutoCloseable {
       checkUsable();
       List<RemoteSession> sessions =
           partCounts.keySet().stream().filter(RemoteSession::acceptsParts).toList();
-      RemoteSession selected = selectSession(sessions);
+      List<RemoteSession> candidates = listSessionsWithSpace(sessions);
+      RemoteSession selected = selectSession(candidates);
       if (selected == null
           || getPartCount(selected) >= Math.min(BUSY_PART_COUNT, selected.getPartLimit())) {
-        startOpening(sessions);
+        startOpening(sessions, candidates);
       }
       if (selected != null) {
         lastAvailableNanos = System.nanoTime();
@@ -146,6 +154,29 @@ final class SessionPool implements AutoCloseable {
                     ? -1
                     : (double) getPartCount(session) / session.getPartLimit()))
         .orElse(null);
+  }
+
+  /**
+   * Omits the nodes whose runs take space that the staged segments may need, unless no other has
+   * more.
+   */
+  private static List<RemoteSession> listSessionsWithSpace(List<RemoteSession> sessions) {
+    Map<RemoteSession, SessionProgress> progressBySession =
+        Maps.toMap(sessions, RemoteSession::getProgress);
+    long maxUsableBytes =
+        progressBySession.values().stream()
+            .mapToLong(SessionProgress::usableDiskBytes)
+            .max()
+            .orElse(0);
+    return List.copyOf(
+        Maps.filterValues(
+                progressBySession,
+                progress ->
+                    progress.usableDiskBytes()
+                            >= STAGED_BYTES_PER_RUN_BYTE * progress.nodeRunBytes()
+                        || progress.usableDiskBytes()
+                            >= SIMILAR_FREE_SPACE_FRACTION * maxUsableBytes)
+            .keySet());
   }
 
   private StoreException createRefusal(StoreException.Code code) {
@@ -229,11 +260,11 @@ final class SessionPool implements AutoCloseable {
    * A node that has failed is tried again only if there is no session, or sessions are staged
    * early. One that has run out of disk space is never tried again.
    */
-  private void startOpening(List<RemoteSession> sessions) {
+  private void startOpening(List<RemoteSession> sessions, List<RemoteSession> candidates) {
     long now = System.nanoTime();
     if (openingNanos.values().stream().anyMatch(start -> now - start < OPENING_DELAY.toNanos())
-        || sessions.size() >= sessionLimit
-        || !needsSession(sessions.stream().map(RemoteSession::getProgress).toList(), nodeShare)) {
+        || sessions.size() >= Math.min(sessionLimit, MAX_SESSION_COUNT)
+        || !needsSession(candidates.stream().map(RemoteSession::getProgress).toList(), nodeShare)) {
       return;
     }
     Set<LoadConnection> usedNodes =

@@ -120,9 +120,16 @@ public final class LoadMethods {
    *
    * @param isPartitioned whether the node has lost contact to the cluster
    * @param nodeSessionCount the sessions of all loaders that are parsing on the node, at least 1
+   * @param nodeRunBytes the size of the node's sorted runs
+   * @param usableDiskBytes the free space beside them
    */
   public record SessionProgress(
-      long sortedRowCount, long stagedRowCount, boolean isPartitioned, int nodeSessionCount) {}
+      long sortedRowCount,
+      long stagedRowCount,
+      boolean isPartitioned,
+      int nodeSessionCount,
+      @Since(6) long nodeRunBytes,
+      @Since(6) long usableDiskBytes) {}
 
   /**
    * With {@code returnsBlankQuads}, the session returns quads with blank nodes and adds the others.

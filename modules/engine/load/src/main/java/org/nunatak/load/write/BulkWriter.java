@@ -282,6 +282,10 @@ public final class BulkWriter implements AutoCloseable {
     node.updateRateShare(this, share);
   }
 
+  long getRunByteCount() {
+    return file.getByteCount();
+  }
+
   /** Returns the number of rows on disk, in all index orders. */
   public long getSortedRowCount() {
     return sortedRowCount.sum();
@@ -328,7 +332,8 @@ public final class BulkWriter implements AutoCloseable {
     int second = order.getQuadColumn(1);
     int third = order.getQuadColumn(2);
     int fourth = order.getQuadColumn(3);
-    SegmentEncoder encoder = new SegmentEncoder();
+    // No other node or release reads this file.
+    SegmentEncoder encoder = new SegmentEncoder(/* hasFilter= */ false, /* isCompact= */ true);
     for (int row = firstRow; row < endRow; row++) {
       encoder.add(
           sorter.getColumn(row, first),

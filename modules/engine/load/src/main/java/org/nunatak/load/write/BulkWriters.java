@@ -117,6 +117,11 @@ public final class BulkWriters implements AutoCloseable {
     return directory;
   }
 
+  /** Returns the size of the sorted runs of all open writers. */
+  public long sumRunBytes() {
+    return rateShares.keySet().stream().mapToLong(BulkWriter::getRunByteCount).sum();
+  }
+
   public String createFileName(String extension) {
     return nextFileNumber.getAndIncrement() + extension;
   }

@@ -42,6 +42,10 @@ final class RunFile implements AutoCloseable {
     return new Extent(offset, segment.length, firstKey, lastKey);
   }
 
+  long getByteCount() {
+    return size.get();
+  }
+
   /** Maps {@code runs}, which must be complete. */
   SortedRuns mapRuns(List<Run> runs) {
     return new SortedRuns(directory.mapFile(name), runs);

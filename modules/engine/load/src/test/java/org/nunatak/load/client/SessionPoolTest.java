@@ -29,7 +29,7 @@ class SessionPoolTest {
   void opensSessionsUpToTheLoadersShareOfTheNodes(
       int nodeCount, int loaderCount, int sessionCount, int nodeSessionCount, boolean expected) {
     List<SessionProgress> sessions =
-        Collections.nCopies(sessionCount, new SessionProgress(0, 0, false, nodeSessionCount));
+        Collections.nCopies(sessionCount, new SessionProgress(0, 0, false, nodeSessionCount, 0, 0));
     assertThat(
             SessionPool.needsSession(
                 sessions, SessionPool.computeNodeShare(nodeCount, loaderCount)))
@@ -37,11 +37,23 @@ class SessionPoolTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 9", "3, 3"})
+  @CsvSource({
+    "1, 0, 500, 9",
+    "3, 0, 500, 3",
+    "1, 100, 500, 9",
+    "1, 200, 500, 0",
+    "3, 200, 500, 0",
+    "1, 400, 990, 9"
+  })
   @Timeout(30)
-  void aLoaderWithTheShareOfOneNodeFillsItsEndpointFirst(double nodeShare, int expectedPartCount)
+  void aLoaderWithTheShareOfOneNodeFillsItsEndpointUnlessThatLacksSpace(
+      double nodeShare, long runBytes, long usableBytes, int expectedPartCount)
       throws InterruptedException {
-    List<LoadConnection> nodes = List.of(new IdleNode("a"), new IdleNode("b"), new IdleNode("c"));
+    List<LoadConnection> nodes =
+        List.of(
+            new IdleNode("a", runBytes, usableBytes),
+            new IdleNode("b", 0, 1000),
+            new IdleNode("c", 0, 1000));
     try (SessionPool pool = new SessionPool(nodes, nodeShare, 3, 1000, () -> 1, _ -> {}, _ -> {})) {
       // A pool opens a further session only while the others are busy.
       List<RemoteSession> acquired = new ArrayList<>();
@@ -61,21 +73,23 @@ class SessionPoolTest {
     }
   }
 
-  private record IdleNode(String url) implements LoadConnection {
+  private record IdleNode(String url, long runBytes, long usableBytes) implements LoadConnection {
     @Override
     public byte[] sendRequest(String methodName, BodyWriter body, Duration timeout) {
       return switch (methodName) {
         case "open" ->
             LoadMethods.OPEN_SESSION.responseCodec().encode(new LoadMethods.OpenedSession(1, 40));
         case "poll" ->
-            LoadMethods.POLL_SESSION.responseCodec().encode(new SessionProgress(0, 0, false, 1));
+            LoadMethods.POLL_SESSION
+                .responseCodec()
+                .encode(new SessionProgress(0, 0, false, 1, runBytes, usableBytes));
         default -> LoadMethods.CLOSE_SESSION.responseCodec().encode(Empty.INSTANCE);
       };
     }
 
     @Override
     public LoadConnection connectTo(String otherUrl) {
-      return new IdleNode(otherUrl);
+      return new IdleNode(otherUrl, runBytes, usableBytes);
     }
 
     @Override
