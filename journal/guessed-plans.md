@@ -36,4 +36,7 @@ Nothing is remembered: one hub must not make the next thousand runs of its shape
 | Rows of all steps | 3,812,000 | 959,000 |
 | Rows of the query at p99; at p99.9 | 2,365; 43,792 | 2,370; 5,517 |
 
+At full size, a few short queries still ran for a minute. Their subject was the most updated one, and its two patterns were estimated at 4,453 and 2,361 rows for 5 and 1:
+counts include old versions. The guessed plan now gives a constant subject at most four rows. Counting only visible rows would also help measured plans, but costs a scan per estimate.
+
 A node that serves all statements still plans with measured sizes, which cost it no message.

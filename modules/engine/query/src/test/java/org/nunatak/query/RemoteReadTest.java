@@ -326,6 +326,19 @@ class RemoteReadTest {
   }
 
   @Test
+  void theOldVersionsOfASubjectDoNotSendAShortQueryToStages() {
+    cluster.setRowCountDistortion(rowCount -> rowCount < 10 ? 5_000 : rowCount);
+    try {
+      assertThat(
+              cluster.analyzeQuery(
+                  "SELECT * { :item5 :label ?l ; :next ?n . ?n :parent ?p . ?p :label ?m }"))
+          .doesNotContain("Gather", "HashJoin");
+    } finally {
+      cluster.setRowCountDistortion(LongUnaryOperator.identity());
+    }
+  }
+
+  @Test
   void manyEmptyPatternsAreCountedInOneRound() {
     // The items exist as terms, but are the predicate of no statement.
     String branches =

@@ -11,9 +11,11 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.nunatak.expression.DeepStack;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.LogicalQuery;
+import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.execution.Bindings;
@@ -44,6 +46,8 @@ public final class PlanCache {
 
   /** A plan on guessed join sizes runs only if its work is below that of two more rounds. */
   private static final double MAX_GUESSED_PLAN_NANOS = 3e6;
+
+  private static final long MAX_GUESSED_SUBJECT_ROW_COUNT = 4;
 
   /** Better statistics can lead the search to other joins, so it is repeated this often at most. */
   private static final int MAX_GUESSING_RUN_COUNT = 3;
@@ -124,7 +128,11 @@ public final class PlanCache {
     for (int runCount = startsWithGuess ? 0 : 1; ; runCount++) {
       PlanInputs inputs =
           new PlanInputs(
-              List.of(estimates), isLocal, runCount == 0, heapByteLimit, new ArrayList<>());
+              runCount == 0 ? limitSubjectEstimates(estimates) : List.of(estimates),
+              isLocal,
+              runCount == 0,
+              heapByteLimit,
+              new ArrayList<>());
       List<Consumer<StatementSource>> deferred = new ArrayList<>();
       Measurements measurements =
           Measurements.recordValues(
@@ -149,6 +157,20 @@ public final class PlanCache {
       }
       MeasurementRunner.runConcurrently(deferred, bindings.source());
     }
+  }
+
+  /**
+   * Row counts include old versions, of which a frequently updated subject has thousands. Only a
+   * run can tell it from one with many statements.
+   */
+  private List<QuadEstimate> limitSubjectEstimates(QuadEstimate[] estimates) {
+    return IntStream.range(0, estimates.length)
+        .mapToObj(i ->
+            Operands.isConstant(quads.get(i).operands()[Pattern.Quad.SUBJECT])
+                ? estimates[i].withRowCount(
+                    Math.min(estimates[i].rowCount(), MAX_GUESSED_SUBJECT_ROW_COUNT))
+                : estimates[i])
+        .toList();
   }
 
   private void addPlan(LongArrayList key, Plan plan, DerivedValues values) {
