@@ -365,9 +365,12 @@ class SharedStorageJobTest {
 
   /** A file in place of its directory keeps the backup from storing data. */
   private long startBlockedBackup() throws Exception {
-    Files.createFile(Files.createDirectories(location).resolve("1"));
+    // A dangling link fails only the writes. A file would already fail the plan's read of a
+    // receipt.
+    Files.createSymbolicLink(Files.createDirectories(location).resolve("1"), Path.of("absent"));
     long jobId = startJob(new JobRequest.Backup(location.toString(), position));
     awaitProblem(jobId, "cannot access");
+    assertThat(location.resolve("jobs/" + jobId + ".plan")).exists();
     return jobId;
   }
 
