@@ -19,3 +19,46 @@ only a step's sole replica could forward, an unknown constant took a round of it
 | The coordinator's own keys | It gets their task like any replica, so their subtree does not wait for the join order |
 | Hedges | The coordinator's tasks are ordinary hedged calls. An announcement repeats a forwarded task with its subtree, and the coordinator calls another replica with it if the reply is late or a refusal |
 | Hubs | A single prefix returns its first page, from which the operator continues |
+
+## Width
+
+599 queries of `bench` with random join trees ran with `explain=analyze` on 14 nodes with one replica each, 3 million triples and cached constants. Rounds; calls per query, without hedges. Each build had a load of its own,
+which moves the rounds by up to 0.05.
+
+| Who forwards | Rounds | Calls |
+|---|---|---|
+| Before: a step's sole replica, along the plan | 2.25 | 4.95 |
+| Tasks divide 8 messages per level (ccb35807) | 1.86 | 5.88 |
+| The replicas of a level of 1 | 1.90 | 5.09 |
+| **Of up to 2** | **1.82** | **5.36** |
+| Of up to 3; 6 | 1.80; 1.77 | 5.50; 5.93 |
+| All | 1.75 | 6.43 |
+
+The budget of messages was the plan, and it lost on both counts. Some replicas of a level stayed within their share and others did not, so the query paid for their messages and for the coordinator's round too. It also stopped a sole replica, whose
+messages the coordinator would have sent anyway. With limits of 2, 4, 8, 16 and 32 messages and unknown constants, it took 2.29, 2.13, 1.99, 1.93 and 1.93 rounds for 6.6, 6.7, 6.9, 7.4 and 7.7 calls.
+Following 512 nodes in place of 256 cut the p99 from 4.5 rounds to 4 with no more calls; 1,024 gained nothing further.
+
+## Results
+
+The same cluster in one process on four shared cores, with a 20 ms round trip, no copies, 100 queries/s and 40 commits/s, and every answer checked. Runs of 20 s after 40 s of warm-up. Calls include hedges, but no statistics.
+
+| | Rounds | Calls | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 0.5.0, whose snapshot takes a further round and hides the constants | 2.4 | 5.5 | 79, 79 | 203, 207 |
+| [Validation by key](validation-by-key.md) alone | 2.8 | 5.8 | | |
+| With the tree, in two builds | 2.1 | 6.2 to 6.5 | 46, 47, 47 | 155, 183, 136 |
+| Opaque IRIs: 0.5.0; now. Other work spoilt the times | 2.6 and the snapshot; 2.5 | 8.1; 9.7 | | |
+
+**The goals of 1.6 rounds, 4 calls and a p99 of 100 ms were missed.** They came from shallower trees. These have 2.7 edges on average and 40% start from an unknown constant; even unlimited forwarding takes 1.75 rounds with known constants, and
+merging all keys takes 5 calls. The slowest 1% take four rounds or more, which is 80 ms before any work. The tree does not reduce the calls: it adds an eighth, for a quarter fewer rounds.
+
+Lost and duplicated messages are forced in `RemoteReadTest`. `tests/history` on six nodes with restricted users, and with late, repeated and lost tasks, found no wrong answer. A cluster of 0.5.0 and 0.6.0 nodes gave none either.
+
+## What remains
+
+| Idea | Expected gain |
+|---|---|
+| Forward minted object IRIs of the result to the lexicon | Half of the 0.07 rounds that decoding takes here, for unmerged and uncached calls. Measure at full size first |
+| Choose between constant objects with the node's statistics | The first resource wins now. If the planner prefers another, the first tree is wasted |
+| Tell the planner what the tree has fetched | It may still scan a small predicate into a hash table, for 1 to 3 rounds, in about 1% of these queries |
+| Charge cached stars to the query's account | They are only bounded now, at 65,536 rows |

@@ -1,5 +1,7 @@
 # Fewer rounds without copies
 
+The links of a plan have since been replaced by [the fetch tree](fetch-tree.md).
+
 ## Problem and method
 
 Without read copies, a short query made about 7 calls in 4 rounds after its snapshot. The goal was 4 calls and 2.5 rounds with the

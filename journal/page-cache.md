@@ -66,3 +66,11 @@ reads 8 MiB.
 
 On 48 machines whose read copies just filled the page cache, a node at 2,000 queries/s read 140 pages a second, in bursts that kept
 the cache counted as cold. Prefetching took 36% of its queries' CPU time. The limit now grows with the number of prefetch calls.
+
+## Page faults on network threads
+
+Replicas answer short reads on the thread that has received them, so a page fault there delayed all other messages. While the monitor above reports reads from the disk, they now run on up to 32 threads of their own.
+A test of residency per block was not built: `mincore` costs as much as a cached read, and a hand-off only 16 microseconds.
+
+Four nodes in one process answered 250 queries/s while half of their mapped files were evicted five times a second, for 3,000 major faults/s. In alternating runs of 10 s, p50 was 26, 23 and 15 ms on the network threads, and 24, 11 and 11 on the others.
+The p99 ranged from 54 to 1,368 ms in both, because other work had the machine, so **the gain is not established**. A coordinator's reads of its own files still block the carrier of its virtual thread.

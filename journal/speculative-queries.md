@@ -1,5 +1,7 @@
 # The fixed cost of a query
 
+Speculation by predicate has since been replaced by [validation by key](validation-by-key.md).
+
 ## Problem
 
 Point queries took 1.4 to 2.6 times as long as on Virtuoso, and 32 clients got less than half of the throughput of 400.

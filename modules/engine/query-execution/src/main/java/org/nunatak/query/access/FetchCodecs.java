@@ -118,7 +118,7 @@ final class FetchCodecs {
       writeIds(tree.star().predicates());
       writeIds(tree.star().followedPredicates());
       output.writeByte(tree.star().decodesNodes() ? 1 : 0);
-      writeIds(tree.star().decodedPredicates());
+      
       writeList(
           tree.requirements(),
           requirement -> {
@@ -189,7 +189,7 @@ final class FetchCodecs {
       FetchTree tree =
           new FetchTree(
               readOrder(),
-              new Star(readIds(), readIds(), input.readByte() != 0, readIds()),
+              new Star(readIds(), readIds(), input.readByte() != 0),
               readList(() -> new FetchTree.Requirement(input.readVarLong(), readIds())),
               readList(() -> new FetchTree.Branch(input.readVarLong(), readTree())));
       trees.add(tree);

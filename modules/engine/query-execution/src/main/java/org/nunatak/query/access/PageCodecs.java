@@ -132,14 +132,14 @@ final class PageCodecs {
     output.writeLongs(star.predicates());
     writeUnusedFields(1, output);
     output.writeByte(star.decodesNodes() ? 1 : 0);
-    output.writeLongs(star.decodedPredicates());
-    writeUnusedFields(1, output);
+    writeUnusedFields(2, output);
   }
 
   private static Star readStar(ByteReader input) {
     Star star =
-        new Star(input.readLongs(), input.readLongs(), input.readByte() != 0, input.readLongs());
-    // Skips the linked stars of cluster version 5.
+        new Star(input.readLongs(), input.readLongs(), input.readByte() != 0);
+ // Skips the decoded predicates and the linked stars of cluster version 5.
+ var _ = input.readLongs();
     for (int count = input.readCount(1); count > 0; count--) {
       var _ = input.readVarLong();
       var _ = input.readByte();

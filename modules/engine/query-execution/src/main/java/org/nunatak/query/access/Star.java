@@ -17,17 +17,16 @@ import org.nunatak.term.TermIds;
  * @param predicates the sorted, distinct predicates to read, or none for all
  * @param followedPredicates the predicates whose targets have the same star, as in a property path
  * @param decodesNodes whether the result holds the nodes
- * @param decodedPredicates the sorted predicates whose targets the result holds. Literals are
- *     assumed to be decoded in any case
+ 
  */
 public record Star(
-    long[] predicates, long[] followedPredicates, boolean decodesNodes, long[] decodedPredicates) {
+    long[] predicates, long[] followedPredicates, boolean decodesNodes) {
   /** In place of a predicate, stands for all. */
   public static final long NO_PREDICATE = 0;
 
   /** A read of all predicates, or one with no knowledge of later steps. */
   public static final Star NONE =
-      new Star(Buffers.NO_LONGS, Buffers.NO_LONGS, false, Buffers.NO_LONGS);
+      new Star(Buffers.NO_LONGS, Buffers.NO_LONGS, false);
 
   /** The length of a prefix of a node and a predicate, in the SPO and the POS order. */
   static final int PREFIX_LENGTH = 2;
@@ -37,8 +36,7 @@ public record Star(
     return new Star(
         resolveAll(predicates, getConstant),
         resolveAll(followedPredicates, getConstant),
-        decodesNodes,
-        resolveAll(decodedPredicates, getConstant));
+        decodesNodes);
   }
 
   boolean isPath() {
@@ -63,8 +61,7 @@ public record Star(
             ? Buffers.NO_LONGS
             : sortDistinct(Longs.concat(predicates, other.predicates)),
         sortDistinct(Longs.concat(followedPredicates, other.followedPredicates)),
-        decodesNodes || other.decodesNodes,
-        sortDistinct(Longs.concat(decodedPredicates, other.decodedPredicates)));
+        decodesNodes || other.decodesNodes);
   }
 
   /** Returns false for a literal, and for a term that the store lacks. */

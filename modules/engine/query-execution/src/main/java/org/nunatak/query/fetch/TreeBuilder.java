@@ -188,8 +188,7 @@ public final class TreeBuilder {
             new Star(
                 edge.predicates,
                 edge.isPath() ? edge.predicates : Buffers.NO_LONGS,
-                false,
-                Buffers.NO_LONGS);
+                false);
         trees.add(
             new TreeTemplate(
                 edge.hasVariablePredicate() ? IndexOrder.OSP : IndexOrder.POS,
@@ -218,7 +217,7 @@ public final class TreeBuilder {
   private TreeTemplate createSubjectTree(
       int vertex, List<Step> steps, long[] pathPredicates, List<TreeTemplate.Branch> pathBranches) {
     LongArrayList predicates = new LongArrayList(pathPredicates);
-    LongArrayList decodedPredicates = new LongArrayList();
+    
     List<TreeTemplate.Branch> branches = new ArrayList<>(pathBranches);
     List<Edge> followedEdges = new ArrayList<>();
     for (Step step : steps) {
@@ -228,20 +227,14 @@ public final class TreeBuilder {
       if (!trees.isEmpty()) {
         followedEdges.add(step.edge);
       }
-      // A node that is looked up later gets its term from the replica that stores it as a subject.
-      if (graph.resultSlots.contains(step.edge.object)
-          && trees.stream().noneMatch(tree -> tree.order() == IndexOrder.SPO)) {
-        decodedPredicates.addElements(decodedPredicates.size(), step.edge.predicates);
       }
-    }
     boolean hasAllPredicates = steps.stream().anyMatch(step -> step.edge.hasVariablePredicate());
     return new TreeTemplate(
         IndexOrder.SPO,
         new Star(
             hasAllPredicates ? Buffers.NO_LONGS : predicates.toLongArray(),
             pathPredicates,
-            graph.resultSlots.contains(vertex),
-            decodedPredicates.toLongArray()),
+            graph.resultSlots.contains(vertex)),
         pathBranches.isEmpty() ? listRequiredEdges(steps, followedEdges) : List.of(),
         branches);
   }

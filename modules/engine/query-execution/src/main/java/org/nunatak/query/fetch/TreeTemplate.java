@@ -78,8 +78,7 @@ public record TreeTemplate(
         new Star(
             predicates,
             selectStored(resolved.followedPredicates()),
-            resolved.decodesNodes(),
-            resolved.decodedPredicates()),
+            resolved.decodesNodes()),
         requirements,
         resolvedBranches);
   }

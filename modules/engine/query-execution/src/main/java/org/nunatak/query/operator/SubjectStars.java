@@ -26,12 +26,13 @@ public final class SubjectStars {
   /** Each occurrence of a constant is a parameter of its own, so all count as one subject. */
   private static final int CONSTANT_SUBJECT = -1;
 
-  /** The predicate operands that the steps visited so far read from one subject. */
-  private record Predicates(LongSet all, LongSet decoded) {}
+
 
   private final SlotSet resultSlots;
   private final Supplier<PatternGraph> graph;
-  private final Map<Integer, Predicates> predicatesBySubject = new HashMap<>();
+  
+/** The predicate operands that the steps visited so far read from each subject. */
+private final Map<Integer, LongSet> predicatesBySubject = new HashMap<>();
 
   private SubjectStars(LogicalQuery query) {
     resultSlots = SlotSet.of(query.resultSlots());
@@ -83,7 +84,7 @@ public final class SubjectStars {
   private void visitEdges(ClosureStep.Direction direction) {
     int reached = direction.reachedOperand();
     List<LookupStep> subjectLookups = new ArrayList<>();
-    Predicates predicates = null;
+    LongSet predicates = null;
     for (LookupStep edge : listLookups(direction.edges())) {
       if (edge.hasPrefix(Pattern.Quad.SUBJECT)) {
         subjectLookups.add(edge);
@@ -114,30 +115,17 @@ public final class SubjectStars {
     return lookup.getQuad().operands()[Pattern.Quad.PREDICATE];
   }
 
-  private Predicates addLookup(LookupStep lookup, int subject) {
-    int[] operands = lookup.getQuad().operands();
-    int object = operands[Pattern.Quad.OBJECT];
-    Predicates predicates =
-        predicatesBySubject.computeIfAbsent(
-            Math.max(CONSTANT_SUBJECT, subject),
-            _ -> new Predicates(new LongOpenHashSet(), new LongOpenHashSet()));
-    predicates.all.add(operands[Pattern.Quad.PREDICATE]);
-    // A node that is looked up later gets its term from the replica that stores it as a subject.
-    if (resultSlots.contains(object) && !predicatesBySubject.containsKey(object)) {
-      predicates.decoded.add(operands[Pattern.Quad.PREDICATE]);
-    }
+  private LongSet addLookup(LookupStep lookup, int subject) {
+    LongSet predicates = predicatesBySubject.computeIfAbsent(Math.max(CONSTANT_SUBJECT, subject), _ -> new LongOpenHashSet());
+    predicates.add(getPredicate(lookup));
     return predicates;
   }
 
-  private Star createStar(Predicates predicates, int subject, long[] followedPredicates) {
-    return new Star(
-        predicates.all.toLongArray(),
-        followedPredicates,
-        resultSlots.contains(subject),
-        predicates.decoded.toLongArray());
+  private Star createStar(LongSet predicates, int subject, long[] followedPredicates) {
+    return new Star(predicates.toLongArray(), followedPredicates, resultSlots.contains(subject));
   }
 
   private static Star createObjectStar(LookupStep lookup, long[] followedPredicates) {
-    return new Star(new long[] {getPredicate(lookup)}, followedPredicates, false, Buffers.NO_LONGS);
+    return new Star(new long[] {getPredicate(lookup)}, followedPredicates, false);
   }
 }
