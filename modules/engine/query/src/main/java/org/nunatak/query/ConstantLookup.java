@@ -4,14 +4,18 @@ import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.query.access.ClusterSource;
+import org.nunatak.query.access.FetchTree;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.Operands;
+import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.fetch.QueryTrees;
+import org.nunatak.replica.LocalRead;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -87,7 +91,11 @@ final class ConstantLookup {
   }
 
   /** Gives {@code terms} the IDs of the unknown constants, and {@code recorder} the absent ones. */
-  void resolveConstants(StatementSource source, QueryTerms terms, @Nullable ReadRecorder recorder) {
+  void resolveConstants(
+      StatementSource source,
+      @Nullable LocalRead copyRead,
+      QueryTerms terms,
+      @Nullable ReadRecorder recorder) {
     TermBatch batch = unknownTerms.build();
     if (!(canStartTrees
         && source instanceof ClusterSource cluster
@@ -96,12 +104,11 @@ final class ConstantLookup {
       return;
     }
     QueryTrees trees = query.getTrees(this::isLiteral);
-    cluster.startFetch(trees.createTasks(constants));
-    long[] ids =
-        cluster.findIds(
-            batch,
-            trees.createTasks(
-                constants, operand -> termIndexes[Operands.getConstantIndex(operand)]));
+    ColumnSource columns = new ColumnSource(cluster, copyRead, _ -> false, _ -> {});
+    columns.startFetch(trees.createTasks(constants));
+    List<FetchTree.Task> tasks =
+        trees.createTasks(constants, operand -> termIndexes[Operands.getConstantIndex(operand)]);
+    long[] ids = cluster.findIds(batch, columns.selectRemoteTasks(tasks));
     if (recorder != null) {
       recorder.recordAbsentTerms(batch, ids);
     }

@@ -216,7 +216,7 @@ public final class QueryEngine implements AutoCloseable {
       return null;
     }
     StatementSource source = openSource(snapshot, terms.getDeadline());
-    lookup.resolveConstants(source, terms, recorder);
+    lookup.resolveConstants(source, snapshot.getCopyRead(), terms, recorder);
     return source;
   }
 

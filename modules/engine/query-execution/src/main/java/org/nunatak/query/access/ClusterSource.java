@@ -115,7 +115,7 @@ public final class ClusterSource implements StatementSource {
 
   /** Returns whether {@link #findIds} may be called, and can save time. */
   public boolean canFetchFromTerms() {
-    return operations.taskRouter.isEnabled() && !local.hasCopies();
+    return operations.taskRouter.isEnabled() && !isLocal();
   }
 
   /**

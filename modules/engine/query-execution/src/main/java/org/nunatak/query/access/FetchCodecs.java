@@ -118,7 +118,7 @@ final class FetchCodecs {
       writeIds(tree.star().predicates());
       writeIds(tree.star().followedPredicates());
       output.writeByte(tree.star().decodesNodes() ? 1 : 0);
-      
+
       writeList(
           tree.requirements(),
           requirement -> {

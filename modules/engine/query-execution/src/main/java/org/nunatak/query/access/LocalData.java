@@ -29,10 +29,6 @@ final class LocalData {
     stores.add(new Store(replicaRead, new LocalSource(replicaRead), true));
   }
 
-  boolean hasCopies() {
-    return !copiedSpans.getSpans().isEmpty();
-  }
-
   /** Returns a store that serves all of {@code order}, or null. */
   @Nullable Store findStore(IndexOrder order) {
     for (Store store : stores) {

@@ -136,10 +136,9 @@ final class PageCodecs {
   }
 
   private static Star readStar(ByteReader input) {
-    Star star =
-        new Star(input.readLongs(), input.readLongs(), input.readByte() != 0);
- // Skips the decoded predicates and the linked stars of cluster version 5.
- var _ = input.readLongs();
+    Star star = new Star(input.readLongs(), input.readLongs(), input.readByte() != 0);
+    // Skips the decoded predicates and the linked stars of cluster version 5.
+    var _ = input.readLongs();
     for (int count = input.readCount(1); count > 0; count--) {
       var _ = input.readVarLong();
       var _ = input.readByte();

@@ -17,16 +17,13 @@ import org.nunatak.term.TermIds;
  * @param predicates the sorted, distinct predicates to read, or none for all
  * @param followedPredicates the predicates whose targets have the same star, as in a property path
  * @param decodesNodes whether the result holds the nodes
- 
  */
-public record Star(
-    long[] predicates, long[] followedPredicates, boolean decodesNodes) {
+public record Star(long[] predicates, long[] followedPredicates, boolean decodesNodes) {
   /** In place of a predicate, stands for all. */
   public static final long NO_PREDICATE = 0;
 
   /** A read of all predicates, or one with no knowledge of later steps. */
-  public static final Star NONE =
-      new Star(Buffers.NO_LONGS, Buffers.NO_LONGS, false);
+  public static final Star NONE = new Star(Buffers.NO_LONGS, Buffers.NO_LONGS, false);
 
   /** The length of a prefix of a node and a predicate, in the SPO and the POS order. */
   static final int PREFIX_LENGTH = 2;

@@ -84,13 +84,21 @@ public final class ColumnSource implements StatementSource {
 
   @Override
   public void startFetch(List<FetchTree.Task> tasks) {
+    base.startFetch(
+        selectRemoteTasks(tasks).stream()
+            .map(task ->
+                new FetchTree.Task(task.tree(), selectRemoteNodes(task.tree(), task.nodes())))
+            .toList());
+  }
+
+  /** Returns {@code tasks} without the subtrees whose predicates the copies serve. */
+  public List<FetchTree.Task> selectRemoteTasks(List<FetchTree.Task> tasks) {
     List<FetchTree.Task> remoteTasks = new ArrayList<>();
     for (FetchTree.Task task : tasks) {
-      for (FetchTree tree : selectRemoteTrees(List.of(task.tree()))) {
-        remoteTasks.add(new FetchTree.Task(tree, selectRemoteNodes(tree, task.nodes())));
-      }
+      selectRemoteTrees(List.of(task.tree()))
+          .forEach(tree -> remoteTasks.add(new FetchTree.Task(tree, task.nodes())));
     }
-    base.startFetch(remoteTasks);
+    return remoteTasks;
   }
 
   private List<FetchTree> selectRemoteTrees(List<FetchTree> trees) {

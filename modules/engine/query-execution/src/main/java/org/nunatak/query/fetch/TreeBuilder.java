@@ -185,10 +185,7 @@ public final class TreeBuilder {
         trees.add(createSubjectTree(edge.object, targetSteps, edge.predicates, branches));
       } else {
         Star star =
-            new Star(
-                edge.predicates,
-                edge.isPath() ? edge.predicates : Buffers.NO_LONGS,
-                false);
+            new Star(edge.predicates, edge.isPath() ? edge.predicates : Buffers.NO_LONGS, false);
         trees.add(
             new TreeTemplate(
                 edge.hasVariablePredicate() ? IndexOrder.OSP : IndexOrder.POS,
@@ -217,7 +214,7 @@ public final class TreeBuilder {
   private TreeTemplate createSubjectTree(
       int vertex, List<Step> steps, long[] pathPredicates, List<TreeTemplate.Branch> pathBranches) {
     LongArrayList predicates = new LongArrayList(pathPredicates);
-    
+
     List<TreeTemplate.Branch> branches = new ArrayList<>(pathBranches);
     List<Edge> followedEdges = new ArrayList<>();
     for (Step step : steps) {
@@ -227,7 +224,7 @@ public final class TreeBuilder {
       if (!trees.isEmpty()) {
         followedEdges.add(step.edge);
       }
-      }
+    }
     boolean hasAllPredicates = steps.stream().anyMatch(step -> step.edge.hasVariablePredicate());
     return new TreeTemplate(
         IndexOrder.SPO,

@@ -75,10 +75,7 @@ public record TreeTemplate(
     }
     return new FetchTree(
         order,
-        new Star(
-            predicates,
-            selectStored(resolved.followedPredicates()),
-            resolved.decodesNodes()),
+        new Star(predicates, selectStored(resolved.followedPredicates()), resolved.decodesNodes()),
         requirements,
         resolvedBranches);
   }

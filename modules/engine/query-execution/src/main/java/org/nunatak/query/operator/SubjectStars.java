@@ -26,13 +26,11 @@ public final class SubjectStars {
   /** Each occurrence of a constant is a parameter of its own, so all count as one subject. */
   private static final int CONSTANT_SUBJECT = -1;
 
-
-
   private final SlotSet resultSlots;
   private final Supplier<PatternGraph> graph;
-  
-/** The predicate operands that the steps visited so far read from each subject. */
-private final Map<Integer, LongSet> predicatesBySubject = new HashMap<>();
+
+  /** The predicate operands that the steps visited so far read from each subject. */
+  private final Map<Integer, LongSet> predicatesBySubject = new HashMap<>();
 
   private SubjectStars(LogicalQuery query) {
     resultSlots = SlotSet.of(query.resultSlots());
@@ -116,7 +114,9 @@ private final Map<Integer, LongSet> predicatesBySubject = new HashMap<>();
   }
 
   private LongSet addLookup(LookupStep lookup, int subject) {
-    LongSet predicates = predicatesBySubject.computeIfAbsent(Math.max(CONSTANT_SUBJECT, subject), _ -> new LongOpenHashSet());
+    LongSet predicates =
+        predicatesBySubject.computeIfAbsent(
+            Math.max(CONSTANT_SUBJECT, subject), _ -> new LongOpenHashSet());
     predicates.add(getPredicate(lookup));
     return predicates;
   }
