@@ -79,6 +79,8 @@ That of commits was 53 and 94. The first 10 s of queries after the load had 430 
 
 - **An overloaded leader looked slow** in the simulation, because its pings queued behind its own packets, and it handed over. The real transport already reported such congestion; the simulated one now does too.
 - **Saturated links ended two leaderships** on real processes. A congested node only stopped sampling, so it kept a stale value, and the leader did not notice a link that a follower filled. The followers' delays in that comparison are now also their recent peaks.
+- **Three retries were too few.** When a zone was killed at full size, 362 queries and 196 commits failed, some with HAProxy's own 503. A dead node has no request in progress, so it wins the second draw until its checks fail.
+  With 14 of 42 stub servers stopped, 84 of 2,177 requests got that 503; with 20 retries, none of 2,048. Requests in progress on a killed node still fail: repeating even a query could let one that crashes nodes reach them all.
 - **When all delays rise, the first nodes to report are slow for a second.** That changed relays for nothing, so a relay is replaced only below a speed of 0.6.
 
 ## What remains
