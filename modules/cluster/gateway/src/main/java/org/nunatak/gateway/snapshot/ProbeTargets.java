@@ -3,7 +3,9 @@ package org.nunatak.gateway.snapshot;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ final class ProbeTargets {
   /** The leader is spared unless the next follower costs this much more than the one before it. */
   private static final double LEADER_COST = 2;
 
+  /** Sorts a voter after all that answer. */
+  private static final double OVERDUE_PROBE_COST = 1000;
+
   /** The voters to probe first, and all voters, to probe if those take over {@code retryDelay}. */
   record Choice(List<Peer> targets, List<Peer> voters, Duration retryDelay) {}
 
@@ -27,6 +32,10 @@ final class ProbeTargets {
   private final long selfId;
   private final LongSupplier nanoClock;
   private final HedgeDelay retryDelay = new HedgeDelay();
+
+  /** The time of each voter's first probe since one last ended. */
+  private final Map<Long, Long> pendingProbeNanosByNode = new ConcurrentHashMap<>();
+
   private volatile TermProbe.@Nullable Offer lastOffer;
 
   ProbeTargets(PeerHealth health, long selfId, LongSupplier nanoClock) {
@@ -68,7 +77,15 @@ final class ProbeTargets {
     if (nodeId == offer.leaderId()) {
       return Double.NEGATIVE_INFINITY;
     }
-    return nodeId == selfId ? -Double.MIN_NORMAL : health.getReadCost(nodeId);
+    if (nodeId == selfId) {
+      return -Double.MIN_NORMAL;
+    }
+    return health.getReadCost(nodeId) + (hasOverdueProbe(nodeId) ? OVERDUE_PROBE_COST : 0);
+  }
+
+  private boolean hasOverdueProbe(long nodeId) {
+    Long sendNanos = pendingProbeNanosByNode.get(nodeId);
+    return sendNanos != null && nanoClock.getAsLong() - sendNanos > retryDelay.getDelay().toNanos();
   }
 
   /** Returns the result of {@code probe}, and counts it like a read from {@code voter}. */
@@ -79,9 +96,11 @@ final class ProbeTargets {
     PeerState state = health.getPeer(voter.nodeId());
     long sendNanos = nanoClock.getAsLong();
     state.recordRequest();
+    pendingProbeNanosByNode.putIfAbsent(voter.nodeId(), sendNanos);
     return probe
         .get()
         .whenComplete((_, failure) -> {
+          pendingProbeNanosByNode.remove(voter.nodeId());
           if (failure == null) {
             long latencyNanos = nanoClock.getAsLong() - sendNanos;
             state.recordResponse();
