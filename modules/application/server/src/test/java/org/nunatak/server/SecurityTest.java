@@ -91,6 +91,7 @@ class SecurityTest {
                   "POST /load/poll",
                   "POST /load/retract",
                   "POST /load/share",
+                  "POST /load/space",
                   "POST /load/snapshot",
                   "POST /load/sort",
                   "POST /load/stage",

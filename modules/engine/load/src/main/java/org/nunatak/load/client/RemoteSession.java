@@ -12,10 +12,12 @@ import org.nunatak.load.protocol.DiskSpaceFailures;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GroupLoad;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
+import org.nunatak.load.protocol.LoadMethods.ScratchSpace;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.LoadMethods.Staging;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
 /**
@@ -41,7 +43,9 @@ final class RemoteSession {
   private final Multiset<Thread> requestThreads = ConcurrentHashMultiset.create();
   private final AtomicBoolean isLost = new AtomicBoolean();
   private final Thread pollThread;
-  private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1, 0, 0);
+  private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1);
+  private volatile ScratchSpace scratchSpace = new ScratchSpace(0, 0);
+  private boolean reportsScratchSpace = true;
   private volatile boolean hasPolled;
   private volatile boolean isFull;
   private volatile @Nullable StagedData stagedData;
@@ -93,6 +97,11 @@ final class RemoteSession {
 
   LoadConnection getConnection() {
     return connection;
+  }
+
+  /** Returns zeros while it is unknown. */
+  ScratchSpace getScratchSpace() {
+    return scratchSpace;
   }
 
   SessionProgress getProgress() {
@@ -178,6 +187,7 @@ final class RemoteSession {
       while (!isLost.get()) {
         Thread.sleep(POLL_INTERVAL);
         progress = retryingConnection.call(LoadMethods.POLL_SESSION, createPoll(), CONTROL_TIMEOUT);
+        updateScratchSpace();
         hasPolled = true;
         if (progress.isPartitioned() && hasConnectedNode.getAsBoolean()) {
           markLost(
@@ -189,6 +199,21 @@ final class RemoteSession {
       markLost(failure);
     } catch (InterruptedException _) {
       // The session is closed.
+    }
+  }
+
+  private void updateScratchSpace() {
+    try {
+      if (reportsScratchSpace) {
+        scratchSpace =
+            retryingConnection.call(LoadMethods.GET_SCRATCH_SPACE, Empty.INSTANCE, CONTROL_TIMEOUT);
+      }
+    } catch (StoreException failure) {
+      if (failure.getCode() != StoreException.Code.INVALID_INPUT) {
+        throw failure;
+      }
+      // The node runs release 0.5.0.
+      reportsScratchSpace = false;
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.load.protocol.DiskSpaceFailures;
 import org.nunatak.load.protocol.LoadMethods;
+import org.nunatak.load.protocol.LoadMethods.ScratchSpace;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -161,21 +162,16 @@ final class SessionPool implements AutoCloseable {
    * more.
    */
   private static List<RemoteSession> listSessionsWithSpace(List<RemoteSession> sessions) {
-    Map<RemoteSession, SessionProgress> progressBySession =
-        Maps.toMap(sessions, RemoteSession::getProgress);
+    Map<RemoteSession, ScratchSpace> spaceBySession =
+        Maps.toMap(sessions, RemoteSession::getScratchSpace);
     long maxUsableBytes =
-        progressBySession.values().stream()
-            .mapToLong(SessionProgress::usableDiskBytes)
-            .max()
-            .orElse(0);
+        spaceBySession.values().stream().mapToLong(ScratchSpace::usableBytes).max().orElse(0);
     return List.copyOf(
         Maps.filterValues(
-                progressBySession,
-                progress ->
-                    progress.usableDiskBytes()
-                            >= STAGED_BYTES_PER_RUN_BYTE * progress.nodeRunBytes()
-                        || progress.usableDiskBytes()
-                            >= SIMILAR_FREE_SPACE_FRACTION * maxUsableBytes)
+                spaceBySession,
+                space ->
+                    space.usableBytes() >= STAGED_BYTES_PER_RUN_BYTE * space.runBytes()
+                        || space.usableBytes() >= SIMILAR_FREE_SPACE_FRACTION * maxUsableBytes)
             .keySet());
   }
 

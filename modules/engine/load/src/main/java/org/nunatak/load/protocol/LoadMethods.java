@@ -32,6 +32,12 @@ public final class LoadMethods {
   public static final RpcMethod<Poll, SessionProgress> POLL_SESSION =
       RpcMethod.of("poll", Poll.class, SessionProgress.class);
 
+  /**
+   * Release 0.5.0 lacks it, and its loaders would refuse further fields in {@link SessionProgress}.
+   */
+  public static final RpcMethod<Empty, ScratchSpace> GET_SCRATCH_SPACE =
+      RpcMethod.of("space", Empty.class, ScratchSpace.class);
+
   /** The bytes of the part follow the request. */
   public static final RpcMethod<Part, PartResult> SEND_PART =
       RpcMethod.of("part", Part.class, PartResult.class);
@@ -120,16 +126,12 @@ public final class LoadMethods {
    *
    * @param isPartitioned whether the node has lost contact to the cluster
    * @param nodeSessionCount the sessions of all loaders that are parsing on the node, at least 1
-   * @param nodeRunBytes the size of the node's sorted runs
-   * @param usableDiskBytes the free space beside them
    */
   public record SessionProgress(
-      long sortedRowCount,
-      long stagedRowCount,
-      boolean isPartitioned,
-      int nodeSessionCount,
-      @Since(6) long nodeRunBytes,
-      @Since(6) long usableDiskBytes) {}
+      long sortedRowCount, long stagedRowCount, boolean isPartitioned, int nodeSessionCount) {}
+
+  /** The size of all sorted runs on a node, and the free space beside them. */
+  public record ScratchSpace(long runBytes, long usableBytes) {}
 
   /**
    * With {@code returnsBlankQuads}, the session returns quads with blank nodes and adds the others.

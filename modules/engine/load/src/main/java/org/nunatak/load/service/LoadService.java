@@ -184,6 +184,11 @@ public final class LoadService implements AutoCloseable {
                     signer.createEnvelopes(user).unsealGraphIds(request.graphIds()),
                     request.snapshot(),
                     user.access()));
+    bind(
+        LoadMethods.GET_SCRATCH_SPACE,
+        (_, _, _) ->
+            new LoadMethods.ScratchSpace(
+                writers.sumRunBytes(), writers.getScratchDirectory().getUsableBytes()));
     bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
     bind(LoadMethods.GET_TIMELINE, (_, _, user) -> requestTimeline(user));
     bind(LoadMethods.COUNT_RETRACTIONS, (timestamp, _, user) -> countRetractions(timestamp, user));

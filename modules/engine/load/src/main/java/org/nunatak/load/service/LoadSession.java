@@ -72,7 +72,7 @@ final class LoadSession implements AutoCloseable {
   private final String userName;
   private final Gateway gateway;
   private final DocumentEncoder encoder;
-  private final BulkWriters writers;
+
   private final BulkWriter writer;
   private final RequestAccount memory;
   private final BlankQuadBuffer blankQuads;
@@ -128,7 +128,7 @@ final class LoadSession implements AutoCloseable {
     userName = user;
     gateway = writers.getGateway();
     encoder = writers.getDocumentEncoder();
-    this.writers = writers;
+
     writer = writers.createWriter();
     memory = gateway.getMemory().openRequest(user);
     blankQuads = new BlankQuadBuffer(memory);
@@ -483,12 +483,7 @@ final class LoadSession implements AutoCloseable {
 
   SessionProgress getProgress(boolean isPartitioned, int nodeSessionCount) {
     return new SessionProgress(
-        writer.getSortedRowCount(),
-        countStagedRows(),
-        isPartitioned,
-        nodeSessionCount,
-        writers.sumRunBytes(),
-        writers.getScratchDirectory().getUsableBytes());
+        writer.getSortedRowCount(), countStagedRows(), isPartitioned, nodeSessionCount);
   }
 
   LoadStatus getStatus() {

@@ -29,7 +29,7 @@ class SessionPoolTest {
   void opensSessionsUpToTheLoadersShareOfTheNodes(
       int nodeCount, int loaderCount, int sessionCount, int nodeSessionCount, boolean expected) {
     List<SessionProgress> sessions =
-        Collections.nCopies(sessionCount, new SessionProgress(0, 0, false, nodeSessionCount, 0, 0));
+        Collections.nCopies(sessionCount, new SessionProgress(0, 0, false, nodeSessionCount));
     assertThat(
             SessionPool.needsSession(
                 sessions, SessionPool.computeNodeShare(nodeCount, loaderCount)))
@@ -80,9 +80,11 @@ class SessionPoolTest {
         case "open" ->
             LoadMethods.OPEN_SESSION.responseCodec().encode(new LoadMethods.OpenedSession(1, 40));
         case "poll" ->
-            LoadMethods.POLL_SESSION
+            LoadMethods.POLL_SESSION.responseCodec().encode(new SessionProgress(0, 0, false, 1));
+        case "space" ->
+            LoadMethods.GET_SCRATCH_SPACE
                 .responseCodec()
-                .encode(new SessionProgress(0, 0, false, 1, runBytes, usableBytes));
+                .encode(new LoadMethods.ScratchSpace(runBytes, usableBytes));
         default -> LoadMethods.CLOSE_SESSION.responseCodec().encode(Empty.INSTANCE);
       };
     }
