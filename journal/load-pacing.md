@@ -36,3 +36,14 @@ A throttled node now collects terms for up to half of the scheduler's backlog. E
 
 A night adds 5%, and a quiet partition was rewritten at 1/32, so each night rewrote half of the store. Rows of loads now count only toward the limit of 1/8, which is every third night.
 The price is up to two more runs without filters, and so two more seeks, in the partitions that all nights touch.
+
+## At full size, and what remains
+
+Beside the working day on 48 machines, the night of 600 million took 143 s, in one run: 82 s of parsing, 22 s in which no load thread worked, 31 s of the shuffle, and the commit.
+The p99 of queries was 120 to 160 ms during parsing, and 55 to 75 ms afterwards.
+
+| Problem | Next step |
+|---|---|
+| The 22 s, and 14 s in the first load | Probably the splits and the scatter, which begin when the last loader has sorted. Announce the samples at half of the input, so that they overlap parsing |
+| Parsing doubles the p99 | Not diagnosed. A node sees only the requests that it receives, while its term batches delay those of all nodes, and the text index is paced apart. Record each node's baseline and budget first |
+| A loader avoids the nodes that were slow when it began | 7 of 42 nodes parsed nothing. Parts already follow a node's speed, but the shuffle would wait for a slow node's pages. Measure both |
