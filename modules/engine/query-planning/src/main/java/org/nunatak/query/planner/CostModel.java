@@ -152,6 +152,12 @@ final class CostModel {
       cost = countingCost;
       rowCount = Math.min(input.rowCount(), rowCount / estimateRowsPerKey(quad, boundSlots));
     }
+    if (hasKeys
+        && !boundSlots.contains(quad.operands()[Pattern.Quad.SUBJECT])
+        && !inputs.isLocal()
+        && !stopsEarly) {
+      cost += ExchangeCost.estimateObjectLookup(rowCount, inputs.heapByteLimit());
+    }
     @Nullable Origin[] origins = new Origin[input.origins().length];
     for (int position = 0; position < IndexOrder.COLUMN_COUNT; position++) {
       if (Operands.isVariable(quad.operands()[position])) {
@@ -355,7 +361,9 @@ final class CostModel {
       PartialPlan input, SlotSet keySlots, double tableRowCount, int tableSlot) {
     return inputs.isLocal() || stopsEarly
         ? input
-        : input.addExchange(ExchangeCost.estimateCost(input, keySlots, tableRowCount, tableSlot));
+        : input.addExchange(
+            ExchangeCost.estimateCost(
+                input, keySlots, tableRowCount, tableSlot, inputs.heapByteLimit()));
   }
 
   /** Estimates the work of aggregating {@code rowCount} rows into {@code groupCount} groups. */
