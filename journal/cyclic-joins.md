@@ -31,8 +31,8 @@ Two million edges among 200,000 vertices, both ends drawn as the cube of a unifo
 | 0.5.0 | 29.4 s | Not run |
 | Grid of 18 cells | 8.8 s | 2.7; 2.4 s, with 15 MB of edges and 4.8 s of CPU time |
 
-**Nothing ran at full size.** By calculation, 300 million edges need about 400 cells and 23 N copied rows: 35 GB, or 6 s of each of 42 links, and twice that beside short queries. So the grid is chosen
-only from about 12 paths per edge. `large-triangles` of `bench` has three, and keeps its joins.
+**The grid has not run at full size.** By calculation, 300 million edges need about 400 cells and 23 N copied rows: 35 GB, or 6 s of each of 42 links, and twice that beside short queries. So the grid is chosen
+only from about 12 paths per edge. `large-triangles` of `bench` has three, and keeps its joins, which took 22.8 s there.
 
 ## Remaining
 

@@ -54,18 +54,43 @@ CPU time is that of the query threads, the median of three runs in one start of 
 
 So **pieces cost about a tenth more CPU time and bytes where nothing spilled.** With two nodes paused two thirds of the time, eight queries kept 0.70 of their rate before and 0.78 after
 (four alternating rounds, one start each). On a machine that busy, a paused node loses less than it would on cores of its own, so neither figure says much.
+A later build kept 0.53 at cluster version 5, which names no slow nodes, and 1.05 at version 6 once slow nodes took over no pieces. They may still have counted as slow in the rounds without pauses.
 
 The first version ran on 48 machines with a billion triples. The eight shapes took 0.78 s alone and 1.0 s in the working day, as geometric means, with 5% of the tasks cancelled and no failed attempt.
 That is still 8 to 10 times their CPU time divided by the cores, and **the busiest node had 1.9 to 8 times the mean**. There is no run of 0.5.0 at that size.
 
+### At full size
+
+One run of 7bdd6a61 with 12 billion triples, while the text index was still being built. The graph and the queries are those of `bench`, so the earlier 4.0 and 10.5 s do not compare.
+**Both targets are missed:** 4.4 s alone against 0.8, and 12.6 s in the working day against 2, where all four runs of the triangles timed out.
+
+| Shape | First run alone, s | Busiest node ÷ mean | Median in the day, s |
+|---|---|---|---|
+| `large-star` | 11.3 | 2.1 | 17.7 |
+| `large-chain` | 5.5 | 1.8 | 31.9 |
+| `large-subqueries` | 1.9 | 1.7 | 12.5 |
+| `large-text` | 3.5 | 1.7 | 19.3 |
+| `large-triangles` | 22.8 | 3.4 | Over 60 |
+
+- In three hash stages on all 42 nodes, the last node ended at 1.04 to 1.18 times the mean. In most stages on the owners it was 2 to 5 times, which counts groups with few of the subjects.
+- The star joined its assays in the middle, so 824 million rows were exchanged twice, and the second table took 4.3 of 6.3 s. The join order had assumed a broadcast. It now excludes those that the heap cannot hold, and charges large lookups by object for their few senders.
+  With fixed costs and memory divided by 240, that changed 5 of 36 plans. The star is exchanged once, but the stage model rates it 11% and `union-of-joins` 45% slower than before, and three others 5 to 17% faster. **None of them was timed, and no test covers these two rules.**
+- Nodes spilled up to 2.6 GB alone and 5.3 GB in the day, judging by their free space. The last join of the triangles took 900 ns per table row, so a row now counts as 256 bytes instead of 128; that was not timed either.
+  One task asked for a spill file of 6.5 GB, for an unknown reason.
+- In the day, stages used 52 cores while 42% of all were idle, and no sender averaged over 40% of its exchange rate. Most tasks had one thread: a task that waits for pages keeps its part of the core budget.
+
 ## Failures and wrong guesses
 
+- **Deferring the ties of a top-k** (274217a6) saved no call. The 29,000 calls for terms in a first run came from a SUM over non-canonical integers.
 - **One `large-star` of that day took 29 s.** Nine nodes each wrote 3 GB of spill files. Each task derived its own steps if another fragment had displaced the cached one, and so built the broadcast table again. That is the likely cause; the stage is now derived once per node.
 - **Reading a star's predicates in one pass** would gain little: storage had 11% of the query threads' samples over all shapes, and 24% in `large-star`, of which one pass would save about half. The pairs of its merge joins had 20%, so those got a path for distinct keys. Its gain was not measured alone.
 - A planted acceptance of the second result of a piece failed 14 simulation tests and all of `AdaptiveStagesTest`. Forced stages repeat every piece in a third of the cases, so the differential tests race tasks too.
 - Negative times in analyzed plans came from deferred work: a step subtracted the time of its successors without having counted the task in which they ran.
 
 ## Remaining, by expected gain
+
+First find out why joins are up to seven times slower in the day: save analyzed plans there, with the bytes that each task spills and its waits for pages, which the reports lack.
+The join order should also use the costs of `JoinCosts`, which knows the nodes of each pattern and merge joins, in place of `ExchangeCost`.
 
 1. **Placement.** Pieces even out the replicas of a range, not the groups. A kind of subjects or a predicate is one run of ranges, and sending its rows to idle nodes costs the holder about as much as joining them.
    [Stripes](exchange-traffic.md#stripes-of-subjects) would give such stages three to four times the nodes, and cost a short query [about one call](forwarded-lookups.md#adjacency). Measure both on the working day.

@@ -197,7 +197,8 @@ class LargeQueryTest {
 
   @Test
   void smallMemoryLimitSpillsAndRemoteReadsAreCounted() {
-    String text = "SELECT DISTINCT ?a ?c { ?a :knows ?b . ?b :knows ?c }";
+    // Stages divide their tables until they fit, but the coordinator sorts all rows.
+    String text = "SELECT DISTINCT ?a ?c { ?a :knows ?b . ?b :knows ?c } ORDER BY ?c";
     assertThat(CLUSTERS.getFirst().analyzeQuery(text)).contains("messages 0, spilled bytes 0");
     assertThat(CLUSTERS.getLast().analyzeQuery(text)).containsPattern("spilled bytes [1-9]");
     assertThat(CLUSTERS.getLast().analyzeQuery("SELECT * { ?s ?p ?o . ?x ?q ?s }"))

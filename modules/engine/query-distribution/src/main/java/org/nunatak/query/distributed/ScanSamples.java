@@ -32,7 +32,7 @@ import org.nunatak.storage.key.KeyInterval;
  * for later queries, which saves a round trip. Thread-safe.
  */
 final class ScanSamples {
-  private static final int RANGE_KEYS_PER_NODE = StageEstimate.MAX_PIECES_PER_NODE;
+  private static final int RANGE_KEYS_PER_NODE = 2 * StageEstimate.MAX_PIECES_PER_NODE;
 
   private static final int GAPS_PER_MARGIN = 3;
 

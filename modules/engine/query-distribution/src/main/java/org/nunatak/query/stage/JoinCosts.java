@@ -53,8 +53,8 @@ record JoinCosts(
   /** With this many, the last piece delays a stage by about a tenth. */
   private static final double BALANCING_PIECES_PER_NODE = 12;
 
-  /** The heap of a row, doubled because pieces differ in size. */
-  private static final double DIVIDED_TABLE_BYTES_PER_ROW = 2 * 64;
+  /** The memory of a row with two keys, doubled because pieces differ in size. */
+  private static final double DIVIDED_TABLE_BYTES_PER_ROW = 2 * 128;
 
   private static final double MAX_INLINE_VALUE_COUNT = 300_000;
 
