@@ -52,13 +52,18 @@ The same cluster in one process on four shared cores, with a 20 ms round trip, n
 **The goals of 1.6 rounds, 4 calls and a p99 of 100 ms were missed.** They came from shallower trees. These have 2.7 edges on average and 40% start from an unknown constant; even unlimited forwarding takes 1.75 rounds with known constants, and
 merging all keys takes 5 calls. The slowest 1% take four rounds or more, which is 80 ms before any work. The tree does not reduce the calls: it adds an eighth, for a quarter fewer rounds.
 
+With 12 billion triples on 48 machines (7bdd6a61, before stored terms), a query took 3.0 rounds and 9.7 calls: 1.6 rounds for statements, 0.66 for terms and 0.66 for constants. Its p50 was 14 ms beside commits and 19.6 in the working day.
+For 0.3 rounds the constants did not start their trees, which 14 nodes did not reproduce. One cause may be that any read copy on the node disabled that, which is corrected but not measured.
+Another may be accessions such as `QROQHD6`, each of which has an IRI template of its own.
+
 Lost and duplicated messages are forced in `RemoteReadTest`. `tests/history` on six nodes with restricted users, and with late, repeated and lost tasks, found no wrong answer. A cluster of 0.5.0 and 0.6.0 nodes gave none either.
 
 ## What remains
 
 | Idea | Expected gain |
 |---|---|
-| Forward minted object IRIs of the result to the lexicon | Half of the 0.07 rounds that decoding takes here, for unmerged and uncached calls. Measure at full size first |
+| Forward minted object IRIs of the result to the lexicon | Half of the decoding rounds, which with stored terms are 0.07 here and 0.25 with `generate --compact`, for unmerged and uncached calls |
+| Start a tree from an IRI whose template is unknown | Half a round for those. The template's replica would compute the ID |
 | Choose between constant objects with the node's statistics | The first resource wins now. If the planner prefers another, the first tree is wasted |
 | Tell the planner what the tree has fetched | It may still scan a small predicate into a hash table, for 1 to 3 rounds, in about 1% of these queries |
 | Charge cached stars to the query's account | They are only bounded now, at 65,536 rows |

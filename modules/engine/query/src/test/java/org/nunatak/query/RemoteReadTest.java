@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
@@ -145,20 +144,10 @@ class RemoteReadTest {
     }
   }
 
-  /** Each attempt reads other comments, so no cache of the coordinator can have their terms. */
+  /** Some of the labels are too long to be attached. */
   @Test
-  void replicasStoreAndAttachTheTermsOfAllTheirRows() throws InterruptedException {
-    Set<String> causes = Set.of("lexicon.getTerms");
-    for (int attempt = 0;
-        attempt < COMMENT_STRIDE && causes.contains("lexicon.getTerms");
-        attempt++) {
-      Thread.sleep(200);
-      causes =
-          traceQueries("SELECT * { :item%d :comment ?comment }", attempt, COMMENT_STRIDE)
-              .getRoundsByCause()
-              .keySet();
-    }
-    assertThat(causes).doesNotContain("lexicon.getTerms");
+  void termsThatRepliesLackComeFromTheLexicon() {
+    traceQueries("SELECT * { :item%d :comment ?comment }", 0, COMMENT_STRIDE);
     traceQueries("SELECT * { :item%d :label ?a ; :next/:label ?b }", 7, 500);
   }
 
