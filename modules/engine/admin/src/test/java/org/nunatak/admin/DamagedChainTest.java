@@ -53,7 +53,8 @@ class DamagedChainTest {
 
   private static List<Path> listFirstBackupFiles(Path location) throws IOException {
     try (Stream<Path> files = Files.list(location.resolve("1"))) {
-      return Stream.concat(files, Stream.of(location.resolve("1.manifest"))).toList();
+      // The receipt is empty, and no restore needs it.
+      return Stream.concat(files.filter(file -> !file.endsWith("receipt")), Stream.of(location.resolve("1.manifest"))).toList();
     }
   }
 
