@@ -54,7 +54,10 @@ class DamagedChainTest {
   private static List<Path> listFirstBackupFiles(Path location) throws IOException {
     try (Stream<Path> files = Files.list(location.resolve("1"))) {
       // The receipt is empty, and no restore needs it.
-      return Stream.concat(files.filter(file -> !file.endsWith("receipt")), Stream.of(location.resolve("1.manifest"))).toList();
+      return Stream.concat(
+              files.filter(file -> !file.endsWith("receipt")),
+              Stream.of(location.resolve("1.manifest")))
+          .toList();
     }
   }
 

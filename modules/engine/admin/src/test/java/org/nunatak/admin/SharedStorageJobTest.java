@@ -363,10 +363,8 @@ class SharedStorageJobTest {
     return renewalCount.get();
   }
 
-  /** A file in place of its directory keeps the backup from storing data. */
+  /** A dangling link in place of its directory lets the backup store its plan, but no data. */
   private long startBlockedBackup() throws Exception {
-    // A dangling link fails only the writes. A file would already fail the plan's read of a
-    // receipt.
     Files.createSymbolicLink(Files.createDirectories(location).resolve("1"), Path.of("absent"));
     long jobId = startJob(new JobRequest.Backup(location.toString(), position));
     awaitProblem(jobId, "cannot access");
