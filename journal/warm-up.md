@@ -63,8 +63,8 @@ in 1.3 s and its log in 0.1, and still took 16.8 s to listen. An empty node took
 | The whole heap, touched | 4.5, 4.5, 5.3 | 19.5, 20.2, 26.9 |
 | 512 MiB, which grows and never shrinks | 0.5, 0.5, 0.6 | 11.5, 9.4, 12.0 |
 
-Touching was chosen for the pauses of G1, which ZGC does not have. The growth now costs an allocating thread a few milliseconds per page of 2 MiB, once; its effect on the p99 was not measured.
-A heap above 30% of the machine still starts with 4 GiB, because that is also the size to which it shrinks. A log voter also scans its retained log at the start, which was short in these runs.
+The growing heap (7a69db21) was **reverted**. On 48 machines, the first 10 s of large joins and a load then stalled three nodes with quiet hosts for 0.5 to 1.4 s, and the query p99 was 373 ms,
+against 139 and 154 in two runs with a touched heap. Growth is the likely cause, since first touches take about 2 s per GiB there. So a restart misses its target of 6 s: it took 6 to 18. Growing the heap in the background would give both. A log voter also scans its retained log at the start, which was short in these runs.
 
 **A restart of all zones in turn**, of 6 nodes behind HAProxy with `stop-zone` as the only check, failed none of 13,600 requests (one run). A stopping node first reports a weight of 0 for a second,
 and hands the leadership to another zone. The machine's load average of 220 made the latencies meaningless.

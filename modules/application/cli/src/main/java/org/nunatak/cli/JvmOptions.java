@@ -39,14 +39,12 @@ final class JvmOptions {
     if (settings.coreCount != null) {
       options.add("-XX:ActiveProcessorCount=" + settings.coreCount);
     }
-    List<String> collectorOptions =
-        listAdditionalOptions().stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))
-            ? List.of()
-            : listCollectorOptions(heapBytes, readMappingLimit());
-    options.addAll(listHeapOptions(heapBytes, localNodeCount, getMachineBytes(), collectorOptions));
+    options.addAll(listHeapOptions(heapBytes, localNodeCount, getMachineBytes()));
     options.addAll(listInliningOptions(settings));
     options.addAll(listFootprintOptions(heapBytes));
-    options.addAll(collectorOptions);
+    if (listAdditionalOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.addAll(listCollectorOptions(heapBytes, readMappingLimit()));
+    }
     options.addAll(
         List.of(
             "-XX:+ExitOnOutOfMemoryError",
@@ -85,13 +83,9 @@ final class JvmOptions {
         && Math.max(2, localNodeCount) * heapBytes <= machineBytes / 2;
   }
 
-  static List<String> listHeapOptions(
-      long heapBytes, int localNodeCount, long machineBytes, List<String> collectorOptions) {
+  static List<String> listHeapOptions(long heapBytes, int localNodeCount, long machineBytes) {
     if (shouldPreTouch(heapBytes, localNodeCount, machineBytes)) {
-      // ZGC has no such pauses, and its initial heap delays the start by a second per gibibyte.
-      return collectorOptions.contains("-XX:+UseZGC")
-          ? List.of("-Xms" + (SMALL_HEAP_BYTES >> 20) + "m", "-XX:-ZUncommit")
-          : List.of("-Xms" + (heapBytes >> 20) + "m", "-XX:+AlwaysPreTouch");
+      return List.of("-Xms" + (heapBytes >> 20) + "m", "-XX:+AlwaysPreTouch");
     }
     // A heap this large competes with the page cache, so it exceeds this size only while it must.
     long softLimitMebibytes = (heapBytes < LARGE_HEAP_BYTES ? heapBytes : heapBytes * 3 / 5) >> 20;

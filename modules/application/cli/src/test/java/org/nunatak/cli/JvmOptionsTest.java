@@ -2,7 +2,6 @@ package org.nunatak.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.runtime.memory.ProcessMemory;
@@ -26,16 +25,15 @@ class JvmOptionsTest {
   @CsvSource({
     "240, 100, -XX:+UseSerialGC, -Xms240m",
     "3000, 12, -XX:+UseG1GC, -Xms3000m",
-    "9000, 3, -XX:+UseZGC, -Xms512m",
+    "9000, 3, -XX:+UseZGC, -Xms9000m",
     "16000, 3, -XX:+UseZGC, -Xms4096m",
     "24000, 1, -XX:+UseG1GC, -Xms4096m"
   })
   void choosesTheCollectorAndTheInitialHeapBySize(
       long heapMebibytes, int nodeCount, String collectorOption, String heapOption) {
-    List<String> collectorOptions = JvmOptions.listCollectorOptions(heapMebibytes << 20, 65_530);
-    assertThat(collectorOptions).startsWith(collectorOption);
-    assertThat(
-            JvmOptions.listHeapOptions(heapMebibytes << 20, nodeCount, 64L << 30, collectorOptions))
+    assertThat(JvmOptions.listCollectorOptions(heapMebibytes << 20, 65_530))
+        .startsWith(collectorOption);
+    assertThat(JvmOptions.listHeapOptions(heapMebibytes << 20, nodeCount, 64L << 30))
         .startsWith(heapOption);
   }
 
