@@ -365,7 +365,8 @@ class LoadFaultTest {
       if (matchesState(
           methodName, response, state -> state.stagedCount() == 1 && state.joinedCount() == 2)) {
         firstStaged.countDown();
-      } else if (nodeIndex == getFollowerIndex(1)
+      }
+      if (nodeIndex == getFollowerIndex(1)
           && matchesState(methodName, response, state -> state.decision() != null)) {
         CompletableFuture.anyOf(nodeStop, testEnd).join();
       }
