@@ -33,6 +33,9 @@ A role that fails one time in five is looked up first.
 The filter takes 12 bits per term and a quarter for growth. With less heap it goes down to 8 bits, and below that the leader has none, which its heartbeats say. So 6 GB of heap cover 2.5 billion terms.
 A filter that is full is read again from the start, after any open load. That, or a restart, should take 4 minutes per 1.5 billion terms (estimate), during which commits look up everything.
 
+The first version used Guava's filter. On 48 machines with 12 billion triples it was incomplete 8 minutes after the load, and took 80% of the voters' CPU samples.
+A split block filter has replaced it: an addition to 300 MB takes 63 instead of 780 ns on the development machine, for twice the false positives.
+
 ## Figures
 
 `CommitPathBenchmark 48 costly-packets`, 12 unknown terms per commit, 2,000 commits/s and 4,000 snapshots/s, 1 or 2 s of one seed. Calls include hedges.

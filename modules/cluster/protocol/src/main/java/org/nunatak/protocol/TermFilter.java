@@ -1,6 +1,5 @@
 package org.nunatak.protocol;
 
-import com.google.common.hash.BloomFilter;
 import java.util.List;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
@@ -14,7 +13,7 @@ import org.nunatak.term.TermBytes;
  * @param termCountByShard the size of each shard at {@code position} or later
  */
 public record TermFilter(
-    long position, long[] termCountByShard, List<BloomFilter<Integer>> filtersByShard) {
+    long position, long[] termCountByShard, List<BlockedBloomFilter> filtersByShard) {
   public static int computeHash(TermBatch terms, int index) {
     return (int) TermBytes.computeHash(terms.data(), terms.getStart(index), terms.getEnd(index));
   }

@@ -1,7 +1,5 @@
 package org.nunatak.gateway.dictionary;
 
-import com.google.common.hash.BloomFilter;
-import com.google.common.hash.Funnels;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.Lexicon;
+import org.nunatak.protocol.BlockedBloomFilter;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.Keyspace;
@@ -50,7 +49,7 @@ public final class TermFilterBuilder {
 
   private static final int READ_BYTE_LIMIT = 64 << 10;
 
-  /** A full filter has 0.3% of false positives with the most bits, and 2% with the fewest. */
+  /** A full filter has 0.6% of false positives with the most bits, and 3% with the fewest. */
   private static final int MAX_BITS_PER_TERM = 12;
 
   private static final int MIN_BITS_PER_TERM = 8;
@@ -78,7 +77,7 @@ public final class TermFilterBuilder {
 
   /** The filter of the first {@code termCount} terms of a shard. */
   private static final class ShardFilter {
-    final BloomFilter<Integer> hashes;
+    final BlockedBloomFilter hashes;
     final long capacity;
     final long byteCount;
     long termCount;
@@ -89,9 +88,7 @@ public final class TermFilterBuilder {
     ShardFilter(long capacity, long bitsPerTerm) {
       this.capacity = capacity;
       byteCount = capacity * bitsPerTerm / Byte.SIZE;
-      hashes =
-          BloomFilter.create(
-              Funnels.integerFunnel(), capacity, Math.exp(-bitsPerTerm * Math.pow(Math.log(2), 2)));
+      hashes = new BlockedBloomFilter(byteCount);
     }
   }
 
@@ -219,7 +216,7 @@ public final class TermFilterBuilder {
       return shards[chunk.shard()] != null;
     }
     for (int hash : chunk.hashes()) {
-      shard.hashes.put(hash);
+      shard.hashes.addHash(hash);
     }
     shard.termCount += chunk.hashes().length;
     polledTermCount += chunk.hashes().length;
