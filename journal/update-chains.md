@@ -39,7 +39,7 @@ Eight processes with 2 ms of added round trip, on a machine with a load average 
 | Chains | 2.6 | 1.3 | 343; 652 |
 | Joining without a submission | 1.0 | Under 0.07 | 467; 1,434 |
 
-5,000 updates at once all committed in 8 s, without an election. In `HotKeyTest`, 2,000 at once take under 2 simulated seconds.
+5,000 updates at once all committed in 8 s, without an election. At a load average of 90, they took 4.6 s (1,085/s), during which unrelated requests waited for up to 1.4 s; 64 clients then got 544/s on one key and 633/s on 10,000. In `HotKeyTest`, 2,000 at once take under 2 simulated seconds.
 
 | Planted fault | Found by `HotKeyTest` |
 |---|---|
