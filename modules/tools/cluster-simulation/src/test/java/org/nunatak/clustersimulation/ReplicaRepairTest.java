@@ -158,7 +158,10 @@ final class ReplicaRepairTest {
     for (String suffix : Iterables.concat(FILE_SUFFIXES.subList(0, 4), List.of("identity"))) {
       disk.restoreFrom(intactDisk);
       member.markCorrupt();
-      disk.deletePath(findLargestFile(member, suffix));
+      disk.deletePath(
+          suffix.equals(".segment")
+              ? findLargestListedSegment(member)
+              : findLargestFile(member, suffix));
       // The refusal adds a flag to the name of the state file.
       List<String> expectedPaths =
           disk.getFileSizes().keySet().stream()
@@ -740,6 +743,22 @@ final class ReplicaRepairTest {
       source.read(0, contents);
       target.write(0, contents.flip());
     }
+  }
+
+  /** A segment that the manifest does not list is garbage, whose loss is no damage. */
+  private static String findLargestListedSegment(Member member) {
+    SimulatedDisk disk = member.getMachine().getDisk();
+    Disk directory = disk.openDirectory(member.getStorePath()).openDirectory("statements");
+    byte[] bytes = new byte[Math.toIntExact(directory.getFileSize("manifest"))];
+    try (DiskFile file = directory.openFileForReading("manifest")) {
+      file.read(0, ByteBuffer.wrap(bytes));
+    }
+    String manifest = new String(bytes, StandardCharsets.ISO_8859_1);
+    return directory.listNames().stream()
+        .filter(name -> name.endsWith(".segment") && manifest.contains(name))
+        .max(Comparator.comparingLong(directory::getFileSize))
+        .map(name -> member.getStorePath() + "/statements/" + name)
+        .orElseThrow();
   }
 
   private static String findLargestFile(Member member, String suffix) {
