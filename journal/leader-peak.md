@@ -18,6 +18,7 @@ In a profile of the simulation, which has no sockets, the touched ranges were 23
 ## Changes for the peak
 
 **The gains are estimates from those shares.** The simulation charges nothing for computing.
+Together with all other changes, they raised the peak [on 48 machines](tentative-delivery.md#on-separate-machines-the-latency-did-not-fall) from the 11,100 commits/s of 0.5.0 to 16,100.
 
 | Change | Share of the thread |
 |---|---|

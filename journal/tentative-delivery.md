@@ -46,6 +46,22 @@ It also replaces the [direct delivery](commit-hops.md#direct-delivery) of 17 to 
 | With `stalls:28` | 35.5; 78 | 33.4; 65 |
 | Packets/s at the leader, 2,000 commits/s | 13,700 | 8,700 |
 
+### On separate machines, the latency did not fall
+
+One run of each build on the same 48 machines, with 1 billion triples, mixed traffic and random nodes. The new build also had [the filter of terms](term-filter.md), which was completed during the run, and [the changes for the peak](leader-peak.md).
+
+| | 0.5.0 | New |
+|---|---|---|
+| Commits: p50; p99 in ms | 25.3; 54 | 25.2; 72 |
+| Lookup, in ms | 3.7 | 2.7 |
+| Replication | 5.3 | 5.3 |
+| Delivery after the log's commit | 9.4 | 10.8 |
+| Calls for terms per commit | 6.2 | 3.4 |
+| Peak commits/s | 11,100 | 16,100 |
+
+The simulation predicted 4 to 5 ms less, and the cause of the difference is unknown. One candidate is the marker: it needs the commit's notice, which waits for the next round, then an fsync and a report.
+Another is Guava's filter, whose construction took a core of the leader. The next measurement should time the markers and the tentative reports separately. Unless it finds a gain, this design is not worth its narrower protection.
+
 ## Checks
 
 `DurableAcknowledgements` now reads tentative entries from the synced bytes, and requires the two markers whenever a majority depends on them. `TentativeDeliveryTest` checks every acknowledgement in that way.

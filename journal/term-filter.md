@@ -57,6 +57,8 @@ With [the shorter rounds](leader-peak.md#a-zone-down) too:
 **A commit that retracts old terms keeps its lookup round.** `bench` is mostly of that kind, with about half of its terms old, so the filter halves its calls and gains it 1 to 3 ms.
 Under 1% of the submissions were refused.
 
+[On 48 machines](tentative-delivery.md#on-separate-machines-the-latency-did-not-fall), `bench` made 3.7 calls per commit with a complete filter, against 6.2 in 0.5.0.
+
 ## Checks
 
 Two faults were planted: the leader ignores the filter's answer, or does not lower the lookup's position to the filter's. In both, a replica in `TermPredictionTest` halts at a term that has two IDs.
