@@ -201,6 +201,13 @@ def run_workload(cluster: Cluster, record: Record) -> None:
         record.violations.append(f"work remains after the last fault: {list_open_work()[:3]}")
 
 
+def save_metrics(cluster: Cluster) -> None:
+    """The counters show which paths ran since each node's last start."""
+    for node in cluster.nodes:
+        exchange = HttpClient(cluster.settings, node.address).send_request("GET", "/metrics")
+        (cluster.settings.work_directory / f"{node.host}.metrics.log").write_text(exchange.body)
+
+
 def fetch_timestamps_by_name(http: HttpClient) -> dict[str, int]:
     listing = json.loads(require_success(http.retry_request("GET", "/snapshots")).body)
     return {entry["name"]: entry["snapshot"] for entry in listing["snapshots"]}
@@ -325,6 +332,7 @@ def record_history(cluster: Cluster, record: Record) -> None:
         follower.start()
     record.setup_timestamp = prepare_data(cluster)
     run_workload(cluster, record)
+    save_metrics(cluster)
     stop_event.set()
     for follower in followers:
         follower.join(60)
