@@ -33,8 +33,11 @@ METHODS = (
     ADMIN_METHODS
     + """leader.submit leader.intern leader.progress leader.keepLoadAlive
 leader.getAccessRules leader.getShapeRules leader.readTime log.message log.bulkMessage log.fetch
-log.stream log.getChanges query.read query.fetch query.fetchConstants query.forwardFetch
-query.forwardFetch.reply query.runPiece copy.report""".split()
+log.getChanges query.read query.fetch query.fetchConstants query.forwardFetch
+query.forwardFetch.reply query.runPiece copy.report
+log.stream.open log.stream.push relay.stream.open relay.stream.push voter.stream.open relay.progress
+relay.submit leader.groupProgress leader.submitRelayed leader.acquireReservation
+lexicon.readHashes""".split()
 )
 MODES = ["stall", "stall", "reorder", "duplicate", "lose-response"]
 DELAYS_SECONDS = [0.2, 1, 3, 6, 12, 35]
