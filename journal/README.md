@@ -165,6 +165,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [A repeatable full-size run](full-size-harness.md)
 - [What the fixes cost](cost-of-fixes.md)
 - [Checks of release 0.5.0](release-checks.md)
+- [Checks of the promises after the redesigns of 0.6.0](promise-checks.md)
 - [Checked joins, commits and loads on 48 nodes](checked-48-nodes.md)
 - [Compact blocks](compact-blocks.md)
 - [Terms stored with the rows](stored-terms.md)

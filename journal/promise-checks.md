@@ -1,0 +1,57 @@
+# Checks of the promises after the redesigns of 0.6.0
+
+## Problem
+
+Tentative delivery, the filter of terms, chained updates, validation by key, pieces and the shuffle had each been tested by their authors, mostly in the simulation.
+Someone who wrote none of them ran them together on real processes. **No run found a loss, a wrong answer or a second ID.**
+
+All runs were on one machine with a load average of 60 to 180, and all but one with `-XX:TieredStopAtLevel=1`. So the rates are low: the log rarely had full rounds, and chains were short.
+
+## Recorded histories
+
+Except for the last row, `tests/history/run.py` ran with 3 zones, `--relay-threshold` 2 or 4, no read copies, ranges of 32 to 512 KiB, and a `retention` of 40 or 60 s.
+
+| Commit | Nodes | Workload | Requests; commits | Faults of nodes; of messages | Violations |
+|---|---|---|---|---|---|
+| c245ef4f | 6 | Loads, replacements, shapes, roles | 3,154; 327 | 3, with a power loss of all; 57 | 0 |
+| 187fe5ba | 21 | Loads and replacements beside editors; 2 ms of round trip | 13,451; 5,828 | 9, with zone outages and a slow leader; 0 | 0 |
+| 8b0ebf4f | 9 | Hot keys | 2,838; 1,328 | 6; 77 | 0 |
+| 8b0ebf4f | 9 | The same, with late streams, reservations and filter polls | 2,715; 1,279 | 8; 193 | 0 |
+| 91f47757 | 21 | Hot keys, loads, replacements and roles; 2 ms of round trip | 25,535; 7,522 | 13, with two power losses of all; 0 | 0 |
+| 91f47757 | 3 | The defaults, with jobs and restores, and without relays | 16,961; 6,441 | 9; 33 | 0 |
+
+The saved metrics show that the new paths ran. The first run on 21 nodes had 159,981 `relay.stream.push`, 994 `lexicon.readHashes`, 130 `leader.acquireReservation`, 25 `log.getChanges`, 548 `query.forwardFetch`
+and 22 `load.beginShuffle`, and 662 of 4,715 queries ran twice. No metric counts acknowledgements from tentative copies, or the members of a chain.
+
+## Rolling upgrade from the release build of 0.5.0
+
+| Cluster | Result |
+|---|---|
+| 9 nodes with relays, to b84f4e7a | Passed: upgrade, rollback, upgrade, finalization, and 37 restarts. `verify` checked 75,547 reads and 28,061 commits, with 19 loads. `check` found 3.9 million statements consistent |
+| 7 nodes on 4 cores, to 187fe5ba | All restarts and joins succeeded. No verdict on the history, because the restarts outlasted the clients |
+| 10 nodes, `DISTRIBUTED_QUERIES=always` | Likewise, with no error in the logs. Reads in forced stages exceeded the clients' timeout of 1 s on both releases, and the final reads took 12 to 19 s each, so the run was stopped |
+
+## Aimed tests
+
+These were throwaway scripts.
+
+| Suspicion | Test | Result |
+|---|---|---|
+| Validation by key misses a read | One commit goes to a 0.5.0 node and to 7 nodes, two of them stalled. At its acknowledgement each node gets one of 74 query forms about it: new terms, templates and graphs, paths, datasets, computed terms, text, inference. One run had read copies | 8,617 equal answers after 1,231 commits; 3,685 of the answers had just changed. About 30% of the queries ran twice |
+| Numbered variables or guessed parameters confuse two texts | 5,000 queries of 53 forms, with names such as `?0` and `$a`, `?a<?b&&?c>?a`, and `:p?` before a variable, against 0.5.0 | Equal rows, headers and errors |
+| Transfers on replicas, shuffles, stored terms or pieces lose rows | 10 loads, replacements, `COPY`, `MOVE` and `DROP` of 40,000 statements or more on 124 ranges, under 5 kills and 8 pauses, against a model | 160 equal answers, with forced stages |
+
+The first test found a planted `mayMintTerm` that ignores listed terms, once in 623 queries. It missed one that ignores templates, in 301 queries.
+
+Reading found no fault in validation by key, the filter and the prediction of IDs, the stream cursors and tentative records, or the chains. The code of pieces and of the shuffle was not read.
+
+## Findings
+
+- **The history checker never delayed a stream of the log.** Its list named `log.stream`, which is no method, and lacked the relays' methods, `leader.acquireReservation` and `lexicon.readHashes`. They are in it now. Nothing checks that the list names real methods.
+- The rolling upgrade discarded its history if the clients ended before the last restart. It now prints the verdict before it fails.
+- **Small clusters hardly deliver tentatively.** Five nodes are voters, the commit markers need two others, and with 7 nodes those are the relays and have no members. Use 9 nodes or more.
+
+## What remains
+
+Repeat the histories on a quiet machine, at rates that fill rounds and chains and that relay commits (`leader.submitRelayed` never ran), with dedicated relays, and with late messages on 21 nodes.
+Disk faults (`wipe`, `rollback`, `corrupt`) beside tentative entries, and an upgrade with read copies, were not run on real processes.
