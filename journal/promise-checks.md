@@ -55,3 +55,6 @@ Reading found no fault in validation by key, the filter and the prediction of ID
 
 Repeat the histories on a quiet machine, at rates that fill rounds and chains and that relay commits (`leader.submitRelayed` never ran), with dedicated relays, and with late messages on 21 nodes.
 Disk faults (`wipe`, `rollback`, `corrupt`) beside tentative entries, and an upgrade with read copies, were not run on real processes.
+
+All runs preceded the split block filter (f23e3c3e), which was only read. The rolling upgrade passed at a commit that had broken the `load` command of 0.5.0 against new nodes, as its author then found and fixed (ddc16f17).
+The script runs that command only before the first restart, and should also run it in the mixed and the finalized cluster.
