@@ -88,6 +88,9 @@ so only the bytes are reliable. Bytes are per triple, on all nodes, until the no
 On 48 machines, 1 billion triples took 43 s with the shuffle alone, of which 7 s were the shuffle, at 6.5 µs each. 12 billion took 666 s in one load, at 8.8 µs: 543 s of parsing on 35 nodes, and 100 s of the shuffle.
 That was before terms were searched once, and before the larger pipe and the compact runs.
 
+Nodes' CPU µs per triple for other inputs, without the compilers, on three nodes with 3 million triples each, one run each on a busy machine: one plain file 12.0 (0.5.0: 15.3), opaque IRIs 17.7 (14.7), blank subjects 14.2 (11.8),
+gzipped Turtle 15.9, and a replacement of 1% 6.3 (11.6). A second run of a slightly earlier build gave 13.8, 21.2 and 11.5 for the first three, so opaque IRIs may have become slower.
+
 ## Planted faults
 
 | Fault | Found by |
