@@ -47,4 +47,4 @@ The p99 of queries was 120 to 160 ms during parsing, and 55 to 75 ms afterwards.
 | The 22 s, and 14 s in the first load | Probably the splits and the scatter, which begin when the last loader has sorted. Announce the samples at half of the input, so that they overlap parsing |
 | Parsing doubles the p99 | Not diagnosed. A node sees only the requests that it receives, while its term batches delay those of all nodes, and the text index is paced apart. Record each node's baseline and budget first |
 | A loader avoids the nodes that were slow when it began | 7 of 42 nodes parsed nothing. Parts already follow a node's speed, but the shuffle would wait for a slow node's pages. Measure both |
-| One load of 1 billion took 93 s, against 63 s with 0.5.0 on the same machines | Not diagnosed, and not reproduced locally. That build grew its heap on demand, and warmed up during the first 20 s. Parsing then used about 90 cores for half a minute, and 13% more term bytes were staged, with 435 discards per second. Count the refusals of staged terms: five workers per core may exceed a lagging replica's limit, and refused terms end in the log at a limited rate |
+| One load of 1 billion took 93 s, against 63 s with 0.5.0 on the same machines | Not diagnosed. That build was the first there to [search terms once](load-shuffle.md#searching-a-new-term-once). It also grew its heap on demand, and warmed up during the first 20 s. Parsing then used about 90 cores for half a minute, and 13% more term bytes were staged, with 435 discards per second. Count the refusals of staged terms: five workers per core may exceed a lagging replica's limit, and refused terms end in the log at a limited rate |

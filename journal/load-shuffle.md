@@ -71,6 +71,7 @@ Search starts helped only for the shards of the parsing node itself, which are a
 The first lookup now returns the term count that each shard had before it, and the other four searches begin there. The counts from which the leader predicts IDs would not do:
 they are read after the search, and so rely on the leader's own check of the terms in between.
 On 9 local nodes with 40 million triples, whose shards have few runs, the searching threads went from 1.44 to 1.21 times the CPU time of the parsers, in one run each.
+Parsing took longer in both local pairs, though: 41.8 against 29.0 s, and 29.6 against 23.9 s. The machine was busy, the new build ran first each time, and no mechanism is known. Compare them on separate machines.
 
 ## Measurements
 
