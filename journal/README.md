@@ -162,6 +162,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Measurements during the work on 0.2.0](version-comparisons.md)
 - [Where the time goes](where-time-goes.md)
 - [The main job at full size](full-size.md)
+- [Runs of the working day toward 0.6.0](working-day-runs.md)
 - [A repeatable full-size run](full-size-harness.md)
 - [What the fixes cost](cost-of-fixes.md)
 - [Checks of release 0.5.0](release-checks.md)

@@ -1,14 +1,60 @@
 # Runs of the working day on separate machines, toward 0.6.0
 
-## 1 billion triples on 48 machines
+Each is one run on 48 virtual machines with 8 cores, with mutual TLS, `generate --compact`, 4,000 random shapes and checked answers. No answer was wrong in any.
+Latencies are p50; p99 of the worst 10 s, in ms. The latest run at full size has [a table of its own](full-size.md).
 
-**Question.** With validation by key, tentative delivery, one measure of speed and the first steps of stages and loads: what does a request wait for on the topology of the
-full size, and does the measure of speed find the machines whose hosts are slow? One machine cannot show either.
+## 1 billion triples, after the first redesigns (1f0604ef)
 
-## 12 billion triples on 48 machines
+**Question.** What does a request wait for on the topology of the full size, and does the measure of speed find the machines whose hosts are slow? One machine cannot show either.
 
-**Question.** Does one load of 12 billion now fit and how long does it take, which plans break at that size, and what do the leader and the nodes spend their CPU time on?
+The run had ranges of 24 MiB and no read copies. Through HAProxy, the working day had queries at 24; 158 and commits at 51; 485.
+
+- Three to seven nodes counted as slow at a time, and they were those with the most withheld time.
+- The voters and the log delayed under a tenth of the queries. The tail was in their execution, and [much of it was the planner's](guessed-plans.md).
+- A night of only 50 million triples took 89 s with half of the cores idle: its pacing yielded to delays that it did not cause.
+
+## 12 billion triples, first attempt (9e6afb27)
+
+**Question.** Does one load of 12 billion fit, which plans break at that size, and what do the nodes spend their CPU time on?
+
+It failed after 470 s of parsing. We had left async-profiler 4.1 attached to all nodes, and two JVMs crashed within 12 minutes, each with a null thread pointer. No JVM crashed in the hour of later runs without it.
+The loaders had no spool, so the lost parts ended the load, but only three minutes later. That now fails at once.
+
+## 12 billion triples, second attempt (7bdd6a61)
+
+This build had compact blocks, and no stored terms.
+
+| Step | Result |
+|---|---|
+| The load | 666 s and 8.8 us per triple, with 39% of the cores idle. Parsing ended at 543 s. Two nodes ran out of disk during the merge, and copied their ranges later |
+| Queries and commits, through HAProxy; to random nodes | Queries 14; 57 and 14; 103. Commits 22; 53 and 23; 94. The first 10 s had 430 and 549 |
+| The working day, through HAProxy | Queries 20; 163. Commits 31; 309. The night took 143 s |
+| Large joins alone; in the day | 4.4 s; 12.6 s, and the triangles exceeded a minute |
+| Peaks | 33,300 queries/s; 10,500 commits/s |
+
+- The filter of terms was still incomplete eight minutes after the load, so commits made 6 calls for their terms.
+- A few short queries timed out, [for old versions in the row counts](guessed-plans.md).
+- On three restarted nodes, the text index took 38% of the CPU time at the peak, and serving and filling read copies another 37%.
 
 ## Both versions on the same machines
 
-**Question.** The hosts of that run withheld far less than those of the run of 0.5.0, and its graph differs. How much of the gain remains on the same machines and data?
+**Question.** Those hosts withheld 4% of the median machine's demand, against 28% in the run of 0.5.0, and the graph differs. How much of the gain remains on the same machines and data?
+
+1 billion triples, ranges of 24 MiB, no read copies and no load balancer. The new version ran first, with a heap that grew on demand and its warm-up beside the load.
+
+| | 0.5.0 | 43840d7a |
+|---|---|---|
+| Queries, beside commits | 18.2; 75 | **11.9; 42** |
+| Their read rounds; calls | 3.0; 8.0 | 2.3; 6.6 |
+| Commits, beside queries | 25.3; 54 | **25.2; 72** |
+| Their mean lookup; replication; delivery | 3.7; 5.3; 9.4 | 2.7; 5.3; 10.8 |
+| Working day: queries | 21.6; 164 | 13.7; 373, and 53 after the first 10 s |
+| Working day: commits | 30.8; 122 | 25.3; 1,475, and 59 after the first 10 s |
+| Working day: large joins, geometric mean; slowest | 1.05 s; 12.3 | 0.93 s; 3.7 |
+| A night of 50 million | Over 75 s | 28 s |
+| Peak queries/s; commits/s | 34,200; 11,100 | 42,700; 16,100 |
+| The load | 63 s, 9.1 us per triple | **93 s, 12.1 us** |
+| Two bare round trips, beside queries and commits | 5.3; 14 | 4.9; 14 |
+
+**On quiet hosts, 0.5.0 is far better than its run at full size suggests, and commits at the working day's rate have gained nothing.** The simulation's gain of tentative delivery does not show here,
+and the reason is unknown. The stall of the first 10 s ended [the growing heap](warm-up.md), which may also explain the slower load.
