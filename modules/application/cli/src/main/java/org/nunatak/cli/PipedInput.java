@@ -19,10 +19,22 @@ final class PipedInput extends FilterInputStream {
   /** The JVM needs milliseconds to pass a signal to its shutdown hooks, more on busy cores. */
   private static final Duration SIGNAL_DELAY = Duration.ofMillis(300);
 
+  /**
+   * Standard input gets a larger pipe after this many bytes. Earlier, a writer could end, and its
+   * script send a signal, before the command is able to report the outcome.
+   */
+  private static final long LARGE_INPUT_BYTES = 4 << 20;
+
+  private long bytesBeforeEnlargement;
   private boolean hasEnded;
 
   PipedInput(InputStream input) {
+    this(input, Long.MAX_VALUE);
+  }
+
+  private PipedInput(InputStream input, long bytesBeforeEnlargement) {
     super(input);
+    this.bytesBeforeEnlargement = bytesBeforeEnlargement;
   }
 
   /** Opens {@code file}, or standard input for "-". */
@@ -33,16 +45,15 @@ final class PipedInput extends FilterInputStream {
     if (Files.isDirectory(file)) {
       throw new IOException(file + " is a directory, expected a file");
     }
-    return guardUnlessRegular(file, Files.newInputStream(file));
+    return guardUnlessRegular(file, Files.newInputStream(file), Long.MAX_VALUE);
   }
 
   static InputStream openStandardInput() {
-    StandardInput.enlargePipe();
-    return guardUnlessRegular(Path.of("/dev/stdin"), new FileInputStream(FileDescriptor.in));
+    return guardUnlessRegular(Path.of("/dev/stdin"), new FileInputStream(FileDescriptor.in), LARGE_INPUT_BYTES);
   }
 
-  private static InputStream guardUnlessRegular(Path file, InputStream input) {
-    return Files.isRegularFile(file) ? input : new PipedInput(input);
+  private static InputStream guardUnlessRegular(Path file, InputStream input, long bytesBeforeEnlargement) {
+    return Files.isRegularFile(file) ? input : new PipedInput(input, bytesBeforeEnlargement);
   }
 
   @Override
@@ -52,7 +63,13 @@ final class PipedInput extends FilterInputStream {
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
-    return checkEnd(in.read(target, offset, length));
+    int byteCount = checkEnd(in.read(target, offset, length));
+    bytesBeforeEnlargement -= Math.max(0, byteCount);
+    if (bytesBeforeEnlargement <= 0) {
+      bytesBeforeEnlargement = Long.MAX_VALUE;
+      StandardInput.enlargePipe();
+    }
+    return byteCount;
   }
 
   private int checkEnd(int result) {
