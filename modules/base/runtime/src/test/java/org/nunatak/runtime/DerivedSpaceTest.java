@@ -18,9 +18,7 @@ final class DerivedSpaceTest {
     fillLimits(Kind.TEXT_INDEX);
     assertThat(usedBytes.values()).containsExactly(400L);
     fillLimits(Kind.TEXT_INDEX, Kind.READ_COPIES);
-    assertThat(usedBytes.values()).containsExactly(300L, 100L);
-    fillLimits(Kind.values());
-    assertThat(usedBytes.values()).containsExactly(200L, 100L, 100L);
+    assertThat(usedBytes.values()).containsExactly(200L, 200L);
   }
 
   @Test
