@@ -2,6 +2,34 @@
 
 Where the time goes with 12 billion triples on 48 machines, for each version that ran at that size. [The harness](full-size-harness.md) repeats the run.
 
+## Toward 0.6.0
+
+**One run** of f23e3c3e. [The manual](../docs/scale.md#12-billion-triples-on-48-machines) has its setup and results.
+**Question.** Does the working day meet its targets with stored terms, and what is the largest remaining cost of each kind of work?
+
+**It is not comparable with the run of 0.5.0.** The graph differs, requests went through a load balancer, and the median host withheld 6% of the demand in the working day, against 28%.
+[A comparison on the same machines](working-day-runs.md#both-versions-on-the-same-machines) shows a much smaller gain.
+
+| | Took | Limit | Where the time goes |
+|---|---|---|---|
+| Short query, p50; p99 of the worst 10 s | 20; 200 ms | 8; 30 | 2.9 read rounds and 8.8 calls: 5.4 fetches, 2.0 for the terms of results, 0.8 for constants. The p99 is 141 to 200 while the night is parsed, 58 to 98 until its commit, and 47 to 66 afterwards |
+| Commit | 31; 1,016 ms | 10 | Means: lookup 5.4, submission 24.6, delivery 14.1. Without a load, 3.7, 16.9 and 7.2. The filter of terms did not yet spare the lookups: 8 calls per commit |
+| Large joins alone, geometric mean | 4.5 s | 1.4, as their CPU time on all cores | 70% idle. The busiest node has 1.3 to 3.1 times the mean |
+| Large joins in the working day | 13 s | | Without the load, 10.6 s in one pass, with half of the cores idle |
+| 12 billion triples | 528 s | 80 | 8.05 µs of CPU time per triple. Half; 90%; all nodes finished parsing at 386; 398; 399 s, and merging at 512; 518; 518. The text index took 12,028 CPU seconds, parsing 10,570, sorting, paging and merging about 6,000 each, and the nodes 96,576 in all |
+| The night | 125 s | 10 | Parsing 61; 64; 67 s, merging 102; 104; 104. The last 21 s follow the merge |
+
+| Cores of all 384, % | Computing | Kernel | Disk | Withheld | Idle |
+|---|---|---|---|---|---|
+| The 12 billion | 47 | 17 | 1 | 3 | 32 |
+| Queries and commits | 22 | 13 | 1 | 5 | 60 |
+| The working day | 37 | 17 | 1 | 5 | 40 |
+
+- Loads no longer wait for one node: the last finishes within 4% of the median. Their CPU time and the network are the cost, at 17 GB/s between all machines.
+- While the night is parsed, two bare round trips take 8.5; 49 ms, against 5.2; 14 without it. A query needs about twice as many.
+- A query costs 3.6 ms of the nodes' CPU time and 73 packets at the peak.
+- One node whose host withheld only 2% had a p99 of 465 ms for 30 s of traffic. The cause is unknown, as is that of the commits' backlog in the day's first 10 s.
+
 ## 0.5.0
 
 **One run** of 0.5.0 (bb89b36a): 12 billion triples and two nightly loads of 600 million on 48 virtual machines. Each has 8 cores, 32 GB and 24 GiB of disk.

@@ -154,7 +154,22 @@ One step of queries and commits on the incomplete graph had reported three probl
 
 ### Second attempt
 
-bb983111 loaded 11.4 billion triples; [the manual](../docs/scale.md#114-billion-triples-on-48-machines) has the figures. The last 0.6 billion were refused twice, on different nodes.
+bb983111 loaded 11.4 billion triples. The nodes have 8 cores, 32 GB and 23.8 GiB of disk, with `--text-index=false` and `--copy-dir` on a tmpfs.
+
+| Measure | Result | Target at 12 billion |
+|---|---|---|
+| Loads of 6, 3, 1.8 and 0.6 billion triples | 570, 254, 192 and 64 s | |
+| The last 0.6 billion | **Refused twice**, because one node lacked the 2.9 to 3 GB that the merge needed | |
+| Stored per node, mean of all 48 | 18 GB | |
+| Repair of a killed node, from its detection, with `repair-delay` | 173 s, beside queries and commits for about the first 120 | 5 minutes |
+| Full backup of the idle cluster to SeaweedFS on 12 machines | 413 of 457 tasks after 170 s, then cancelled | 15 minutes |
+| Restore | **Not run** | 30 minutes |
+| The working day with a nightly load | **Not run** | Queries 15; 75 ms, and 600,000 triples/s |
+
+The repair was the cluster's first workload, so it had no read copies. It served 4,000 queries/s at 34; 1,925 ms, and 1,993 commits/s at 369; 8,028 ms.
+Analytic queries had a geometric mean of 8.5 s, and three exceeded 60 s. **Those answers are unverified**: the drivers expected the whole graph, and reported 257,006 differences.
+
+The last 0.6 billion were refused twice, on different nodes.
 We had misread the first refusal: the check fails as soon as the need passes the free space, so the shortfall is always a few MB. **Half the step needed more, 2.9 GB**, where the mean node stages about 0.5.
 Meanwhile the dedicated nodes were receiving ranges for lack of disk space, and the leader handed over once. Minutes later, six sampled nodes had 5.6 to 7.6 GiB free.
 Uneven staging and the files of moved ranges are the suspects; neither was isolated. We should have chosen a complete graph of 10 billion.

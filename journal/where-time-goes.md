@@ -4,7 +4,7 @@
 
 **This is not the full size.** No cluster was available, so one machine ran a sixtieth of the graph: 200 million triples and a nightly load of 10 million, at the full rates of 4,000 queries/s and 2,000 commits/s.
 A "machine" is one of 12 nodes, with two cores of its own and `--memory 6g`. The nodes share one disk, have 3 ms added to each round trip, use no TLS, and may copy an eighth of the graph.
-Eight more cores run the drivers, the generator and one loader. So the nodes have a sixteenth of the cores of [48 machines](../docs/scale.md#114-billion-triples-on-48-machines) for the same requests, their data fits the page cache, and there are no relays or dedicated voters.
+Eight more cores run the drivers, the generator and one loader. So the nodes have a sixteenth of the cores of [48 machines](stand-in-runs.md#second-attempt) for the same requests, their data fits the page cache, and there are no relays or dedicated voters.
 
 ```sh
 benchmarks/phases.sh /tmp/phases 200000000
