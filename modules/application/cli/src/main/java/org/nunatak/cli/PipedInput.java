@@ -49,10 +49,12 @@ final class PipedInput extends FilterInputStream {
   }
 
   static InputStream openStandardInput() {
-    return guardUnlessRegular(Path.of("/dev/stdin"), new FileInputStream(FileDescriptor.in), LARGE_INPUT_BYTES);
+    return guardUnlessRegular(
+        Path.of("/dev/stdin"), new FileInputStream(FileDescriptor.in), LARGE_INPUT_BYTES);
   }
 
-  private static InputStream guardUnlessRegular(Path file, InputStream input, long bytesBeforeEnlargement) {
+  private static InputStream guardUnlessRegular(
+      Path file, InputStream input, long bytesBeforeEnlargement) {
     return Files.isRegularFile(file) ? input : new PipedInput(input, bytesBeforeEnlargement);
   }
 

@@ -46,7 +46,7 @@ public final class MergingReader implements RowReader {
       reusableMerge = reusableMerge == null ? new Merge() : reusableMerge;
       merge = reusableMerge;
       merge.startMerge(prefixes, firstIndex);
-      reader.seekIntervals(getSpan(prefixes, firstIndex));
+      reader.seekSpan(getSpan(prefixes, firstIndex), prefixes, firstIndex);
     } else {
       merge = null;
       reader.seekPrefixes(prefixes, firstIndex);

@@ -99,12 +99,22 @@ public final class RecordingSource implements StatementSource {
 
     @Override
     public void seekPrefixes(Prefixes prefixes, int firstIndex) {
+      recordLookups(prefixes, firstIndex);
+      base.seekPrefixes(prefixes, firstIndex);
+    }
+
+    @Override
+    public void seekSpan(List<KeyInterval> span, Prefixes prefixes, int firstIndex) {
+      recordLookups(prefixes, firstIndex);
+      base.seekSpan(span, prefixes, firstIndex);
+    }
+
+    private void recordLookups(Prefixes prefixes, int firstIndex) {
       // An existence test seeks again in the same prefixes after each match.
       if (!isRecorded(prefixes, firstIndex)) {
         listener.recordPrefixes(order, prefixes);
         recordedPrefixes = prefixes;
       }
-      base.seekPrefixes(prefixes, firstIndex);
     }
 
     @Override

@@ -14,6 +14,14 @@ public interface RowReader {
   void seekIntervals(List<KeyInterval> intervals);
 
   /**
+   * Like {@link #seekIntervals} with a {@code span} that encloses {@code prefixes} from {@code
+   * firstIndex} on. The caller discards all rows that match none of those prefixes.
+   */
+  default void seekSpan(List<KeyInterval> span, Prefixes prefixes, int firstIndex) {
+    seekIntervals(span);
+  }
+
+  /**
    * Copies up to {@code limit} next rows to the non-null {@code columns}, and the index of each
    * row's prefix to {@code prefixIndexes}. The same columns must be non-null until the next seek,
    * and none of those in a prefix. Returns the row count, less than {@code limit} only at the end.
