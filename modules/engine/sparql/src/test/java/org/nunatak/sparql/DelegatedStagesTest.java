@@ -56,7 +56,7 @@ class DelegatedStagesTest {
     }
   }
 
-  /** The second fragment fails on any node, because its term is larger than a block. */
+  /** The second fragment fails in any piece: the text of one subject is larger than a block. */
   @Test
   void failureOfALaterFragmentOnReadCopiesRepeatsAllOnTheOwners(@TempDir Path directory)
       throws InterruptedException {
@@ -67,7 +67,7 @@ class DelegatedStagesTest {
             DifferentialTest.createSettings(16 << 10, 1 << 30),
             _ -> false)) {
       cluster.runUpdate(
-          IntStream.range(0, 100)
+          IntStream.range(0, 10)
               .mapToObj(":s%d :p %<d ."::formatted)
               .collect(Collectors.joining(" ", "INSERT DATA {", "}")));
       DifferentialTest.setMode(cluster, DistributionMode.ALWAYS);
@@ -83,8 +83,8 @@ class DelegatedStagesTest {
                       { ?a :p ?x . ?b :p ?y } }
                   }
                   """
-                      .formatted("x".repeat(1997))))
-          .containsExactly("100 20000000");
+                      .formatted("x".repeat(199_997))))
+          .containsExactly("10 20000000");
       assertThat(cluster.getCoordinators())
           .as("coordinators that have finished a fragment on the owners")
           .anyMatch(node -> node.getFinishedFragmentCount() > node.getSlicedFragmentCount());
