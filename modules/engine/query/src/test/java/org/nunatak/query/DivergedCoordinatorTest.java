@@ -57,7 +57,10 @@ class DivergedCoordinatorTest {
       cluster.getEngine().getCoordinator().setMode(DistributionMode.ALWAYS);
       LeaderTracker peer = cluster.getNodes().getGateway(1).getLeaderTracker();
       Lineage.Point point = new Lineage.Point(peer.getAppliedPoint().leadershipId(), 1_000_000, 0);
-      peer.setVisiblePoint(() -> point);
+      // Any node may take over all pieces of the others.
+      for (int index = 0; index < 3; index++) {
+        cluster.getNodes().getGateway(index).getLeaderTracker().setVisiblePoint(() -> point);
+      }
 
       assertThat(cluster.analyzeQuery("SELECT * { ?s :livesIn ?city }")).contains("Gather");
       assertThat(cluster.getNodes().getGateway(2).getLeaderTracker().getSourcePoints())
