@@ -16,6 +16,12 @@ public interface CommitTimer {
     REPLICATION,
     /** On the leader, per commit: from then until a majority of each range has reported it. */
     DELIVERY,
+    /** The part of a delivery until a majority of each range has a copy, for sampled commits. */
+    DELIVERY_COPIES,
+    /** The part of a delivery until two nodes have the commit marker, for sampled commits. */
+    DELIVERY_MARKERS,
+    /** The part of a delivery until the snapshot delegates have it, for sampled commits. */
+    DELIVERY_DELEGATES,
     /** On a log voter, per batch: writing and fsyncing the log. */
     LOG_SYNC,
     /** On any other node, per batch: from its arrival until the write-ahead log has fsynced it. */

@@ -2,8 +2,10 @@ package org.nunatak.sequencer.leader;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ public final class AcknowledgementTracker {
   /** After this wait for all ranges, a record waits only for those that it touches. */
   private static final Duration COMMON_WAIT_LIMIT = Duration.ofMillis(40);
 
+  /** The parts of the delivery are timed for one in this many records. */
+  private static final int TIMING_PERIOD = 32;
+
   private static final class Pending {
     final Submission.Committed result;
     final long position;
@@ -49,6 +54,9 @@ public final class AcknowledgementTracker {
     int durableRangeCount;
     boolean isCommitted;
     long commitNanos;
+
+    /** The parts of the delivery that are still to be timed. */
+    Set<CommitTimer.Phase> untimedPhases = Set.of();
 
     Pending(
         Submission.Committed result, Function<RangeMap, List<Range>> findRanges, long startNanos) {
@@ -68,6 +76,7 @@ public final class AcknowledgementTracker {
   private final IdentityHashMap<Range, Long> durablePositions = new IdentityHashMap<>();
 
   private final SnapshotIssuer issuer;
+  private long addedCount;
 
   public AcknowledgementTracker(
       CommittedLog committedLog, NodeTracker nodes, SnapshotIssuer issuer, CommitTimer timer) {
@@ -99,6 +108,10 @@ public final class AcknowledgementTracker {
     if (findsRangesNow) {
       // Now the work overlaps the wait for the next round.
       findTouchedRanges(entry, nodes.getState().getRangeMap());
+      if (++addedCount % TIMING_PERIOD == 0) {
+        entry.untimedPhases =
+            EnumSet.range(CommitTimer.Phase.DELIVERY_COPIES, CommitTimer.Phase.DELIVERY_DELEGATES);
+      }
     }
     // A repeated submission can be durable already.
     if (!tryAcknowledge(entry, -1, entry.startNanos)) {
@@ -177,6 +190,25 @@ public final class AcknowledgementTracker {
     return true;
   }
 
+  private void timeDelivery(Pending entry, boolean isAcknowledged, long nowNanos) {
+    for (CommitTimer.Phase phase : List.copyOf(entry.untimedPhases)) {
+      if (isAcknowledged || hasEnded(phase, entry)) {
+        entry.untimedPhases.remove(phase);
+        timer.recordPhase(phase, nowNanos - entry.commitNanos);
+      }
+    }
+  }
+
+  private boolean hasEnded(CommitTimer.Phase phase, Pending entry) {
+    return switch (phase) {
+      case DELIVERY_COPIES ->
+          findTouchedRanges(entry, nodes.getState().getRangeMap()).stream()
+              .allMatch(range -> entry.position <= nodes.findCopiedPosition(range));
+      case DELIVERY_MARKERS -> entry.position <= nodes.getMarkerPosition();
+      default -> !issuer.isDelegating() || entry.position <= issuer.getSnapshot();
+    };
+  }
+
   /** {@code commonPosition} is durable on all ranges. */
   private boolean tryAcknowledge(Pending entry, long commonPosition, long nowNanos) {
     CommittedLog.Head head = committedLog.getHead();
@@ -191,7 +223,11 @@ public final class AcknowledgementTracker {
         entry.position <= commonPosition
             || ((entry.ranges != null || nowNanos - entry.commitNanos > COMMON_WAIT_LIMIT.toNanos())
                 && areTouchedRangesDurable(entry, head.state().getRangeMap()));
-    if (!isDurable || !issuer.tryAdvance(entry.position)) {
+    boolean isAcknowledged = isDurable && issuer.tryAdvance(entry.position);
+    if (!entry.untimedPhases.isEmpty()) {
+      timeDelivery(entry, isAcknowledged, nowNanos);
+    }
+    if (!isAcknowledged) {
       return false;
     }
     timer.recordPhase(CommitTimer.Phase.REPLICATION, entry.commitNanos - entry.startNanos);

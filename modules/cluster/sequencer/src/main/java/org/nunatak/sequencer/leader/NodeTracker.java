@@ -309,6 +309,15 @@ public final class NodeTracker implements ClusterObservation {
     return findMajorityPosition(range, markers.getPosition(), true);
   }
 
+  /** Returns the position that a majority of the range has fsynced, tentatively or not, or -1. */
+  long findCopiedPosition(Range range) {
+    return findMajorityPosition(range, Long.MAX_VALUE, true);
+  }
+
+  long getMarkerPosition() {
+    return markers.getPosition();
+  }
+
   /**
    * Returns a lower bound of {@link #findAcknowledgeablePosition} for all ranges of {@code
    * rangeMap}.
