@@ -1,6 +1,7 @@
 package org.nunatak.server.monitoring;
 
 import com.google.common.base.Suppliers;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -16,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.ReadCopies;
+import org.nunatak.gateway.dictionary.TermAttachments;
 import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterStatus;
 import org.nunatak.protocol.ClusterSummary;
@@ -52,6 +54,7 @@ public final class NodeMetrics implements AutoCloseable {
     addGauge("requests.active", "Requests in progress", dispatcher::getActiveRequestCount);
 
     addCopyGauges(node.getGateway().getReadCopies());
+    addTermCounters(node.getGateway().getTermResolver().getTermAttachments());
     addStoreGauges(
         Suppliers.memoizeWithExpiration(
             node.getStoreMaintenance()::getStatistics, STATUS_CACHE_DURATION));
@@ -142,6 +145,17 @@ public final class NodeMetrics implements AutoCloseable {
   @Override
   public void close() {
     collectorMetrics.close();
+  }
+
+  private void addTermCounters(TermAttachments attachments) {
+    FunctionCounter.builder(
+            "nunatak.stored.terms.hits", attachments, TermAttachments::getAttachedTermCount)
+        .description("Terms that were sent together with their rows")
+        .register(registry);
+    FunctionCounter.builder(
+            "nunatak.stored.terms.misses", attachments, TermAttachments::getMissingTermCount)
+        .description("Terms that the rows of a reply did not store")
+        .register(registry);
   }
 
   private void addDamageGauges(Supplier<DamageStatistics> damage) {

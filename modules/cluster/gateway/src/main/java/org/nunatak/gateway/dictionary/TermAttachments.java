@@ -3,6 +3,7 @@ package org.nunatak.gateway.dictionary;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.nunatak.gateway.cache.TermCache;
 import org.nunatak.protocol.Keyspace;
@@ -32,6 +33,8 @@ public final class TermAttachments {
   private final TermCache recentTerms;
 
   private final TermCache receivedTerms;
+  private final LongAdder attachedTermCount = new LongAdder();
+  private final LongAdder missingTermCount = new LongAdder();
 
   TermAttachments(
       MintedTermReader reader, Replica replica, TermCache recentTerms, TermCache receivedTerms) {
@@ -61,6 +64,16 @@ public final class TermAttachments {
    */
   public CompletableFuture<TermBatch> fetchTerms(long[] ids, int byteLimit) {
     return reader.fetchStorableTerms(ids, byteLimit);
+  }
+
+  /** Returns the number of terms that this node has attached to its replies. */
+  public long getAttachedTermCount() {
+    return attachedTermCount.sum();
+  }
+
+  /** Returns the number of terms that its replies lacked, because its rows do not store them. */
+  public long getMissingTermCount() {
+    return missingTermCount.sum();
   }
 
   public Builder startAttachment(LocalRead read) {
@@ -117,6 +130,8 @@ public final class TermAttachments {
     }
 
     public TermAttachment buildAttachment() {
+      attachedTermCount.add(ids.size());
+      missingTermCount.add(requestedIds.size() - ids.size());
       return ids.isEmpty()
           ? TermAttachment.EMPTY
           : new TermAttachment(ids.toLongArray(), terms.build());
