@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Futures;
@@ -115,7 +116,8 @@ final class AttemptRun implements HedgedAttempts.Attempt<FragmentRunner.Result> 
               receivedMemory,
               stages.getResult(),
               pageWordCount,
-              execution.getTerms().getDeadline()::checkActive);
+              execution.getTerms().getDeadline()::checkActive,
+              new LongAdder());
     }
     long[] page = pollPage(pages);
     if (page == null) {

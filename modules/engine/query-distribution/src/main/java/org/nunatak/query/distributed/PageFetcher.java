@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
@@ -54,17 +55,20 @@ final class PageFetcher implements Supplier<long[]> {
   private @Nullable StoreException failure;
   private volatile @Nullable Peer lostSource;
   private volatile boolean isCancelled;
+  private final LongAdder waitNanos;
 
   /**
    * Reserves its pages in {@code memory}, but not the inline blocks. {@code activityCheck} runs
-   * during each wait, and ends it by throwing.
+   * during each wait, and ends it by throwing. The waits are added to {@code waitNanos}.
    */
   PageFetcher(
       Transport transport,
       MemoryAccount memory,
       TaskInput input,
       int pageWordCount,
-      Runnable activityCheck) {
+      Runnable activityCheck,
+      LongAdder waitNanos) {
+    this.waitNanos = waitNanos;
     this.transport = transport;
     this.sessionId = input.sessionId();
     this.destination = input.destination();
@@ -127,7 +131,9 @@ final class PageFetcher implements Supplier<long[]> {
       inlineBlocks = Buffers.NO_LONGS;
       return page;
     }
+    long startNanos = System.nanoTime();
     Reply reply = Waits.pollElement(replies);
+    waitNanos.add(System.nanoTime() - startNanos);
     if (reply == null) {
       return null;
     }

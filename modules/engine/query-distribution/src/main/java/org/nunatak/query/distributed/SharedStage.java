@@ -32,6 +32,8 @@ final class SharedStage {
   /** The session is the first user. */
   private final AtomicInteger userCount = new AtomicInteger(1);
 
+  private long reportedSpillBytes;
+
   /** The first task calls the factories. */
   SharedStage(
       QueryMemory memory, Supplier<Bindings> bindingsFactory, Supplier<Stage> stageFactory) {
@@ -58,6 +60,13 @@ final class SharedStage {
 
   Stage getStage() {
     return stage.get();
+  }
+
+  /** Returns the spilled bytes of the shared tables that no earlier call has returned. */
+  synchronized long takeSpillBytes() {
+    long newBytes = memory.getPeakSpillByteCount() - reportedSpillBytes;
+    reportedSpillBytes += newBytes;
+    return newBytes;
   }
 
   /** Records that a shared table reads from {@code fetcher}. */

@@ -162,8 +162,7 @@ final class StageMessages {
       long[] wordCounts,
       List<long[]> inlineBlocks,
       long[] stepTotals,
-      long cpuNanos,
-      long processedRowCount,
+      TaskUsage usage,
       List<Lineage.Point> sourcePoints,
       @Nullable FragmentId delegatedFragment,
       @Nullable Peer lostSource) {
@@ -174,8 +173,7 @@ final class StageMessages {
           Buffers.NO_LONGS,
           List.of(),
           Buffers.NO_LONGS,
-          0,
-          0,
+          TaskUsage.NONE,
           List.of(),
           null,
           source);

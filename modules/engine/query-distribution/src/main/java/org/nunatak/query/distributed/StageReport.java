@@ -26,31 +26,31 @@ public record StageReport(
    *
    * @param endNanos the time from the start of the stage until the last of them had finished
    */
-  public record Load(long processedRowCount, long byteCount, long cpuNanos, long endNanos) {
+  public record Load(TaskUsage usage, long byteCount, long endNanos) {
     Load addLoad(Load other) {
       return new Load(
-          processedRowCount + other.processedRowCount,
+          usage.addUsage(other.usage),
           byteCount + other.byteCount,
-          cpuNanos + other.cpuNanos,
           Math.max(endNanos, other.endNanos));
     }
 
     String formatLoad() {
       return String.format(
           Locale.ROOT,
-          "processed rows %d, bytes %d, CPU %.3f ms",
-          processedRowCount,
+          "processed rows %d, bytes %d, CPU %.3f ms, %s",
+          usage.processedRowCount(),
           byteCount,
-          cpuNanos / 1e6);
+          usage.cpuNanos() / 1e6,
+          usage.formatWaits());
     }
   }
 
   Load sumLoads() {
-    return loadsByNode.values().stream().reduce(new Load(0, 0, 0, 0), Load::addLoad);
+    return loadsByNode.values().stream().reduce(new Load(TaskUsage.NONE, 0, 0), Load::addLoad);
   }
 
   long countProcessedRows() {
-    return sumLoads().processedRowCount;
+    return sumLoads().usage.processedRowCount();
   }
 
   /** Returns the text for an analyzed plan. */
@@ -67,7 +67,7 @@ public record StageReport(
             callCount,
             roundCount)
         + loadsByNode.entrySet().stream()
-            .max(Comparator.comparingLong(node -> node.getValue().processedRowCount))
+            .max(Comparator.comparingLong(node -> node.getValue().usage.processedRowCount()))
             .map(node ->
                 "; busiest node %s:%d, %s"
                     .formatted(

@@ -396,11 +396,7 @@ final class StageRun {
           TaskResult result = output.result();
           loadsByNode.merge(
               peers.apply(output.task().node()),
-              new StageReport.Load(
-                  result.processedRowCount(),
-                  result.countBytes(),
-                  result.cpuNanos(),
-                  output.endNanos()),
+              new StageReport.Load(result.usage(), result.countBytes(), output.endNanos()),
               StageReport.Load::addLoad);
         });
     return new StageReport(

@@ -121,7 +121,8 @@ final class StageSession implements SessionTable.Session {
       SharedStage shared = acquireSharedStage(request, plan);
       try {
         return request.context().isDelegated()
-            ? coordinateFragment(plan, request, shared.createExecution(plan, query, false), query)
+            ? coordinateFragment(
+                plan, request, task, shared.createExecution(plan, query, false), query)
             : publishOutcome(
                 request, task, runStage(request, task, plan, shared, query, memory), query);
       } finally {
@@ -179,7 +180,11 @@ final class StageSession implements SessionTable.Session {
   }
 
   private TaskResult coordinateFragment(
-      StagedPlan plan, TaskRequest request, Execution execution, RunningQuery query) {
+      StagedPlan plan,
+      TaskRequest request,
+      StageTask task,
+      Execution execution,
+      RunningQuery query) {
     FragmentRunner.Result result =
         services
             .coordinator()
@@ -189,8 +194,7 @@ final class StageSession implements SessionTable.Session {
         request,
         result.rows(),
         Buffers.NO_LONGS,
-        query,
-        result.report().countProcessedRows(),
+        task.measureUsage(query, result.report().countProcessedRows()),
         FragmentId.fromFragment(result.report().fragment()));
   }
 
@@ -204,7 +208,12 @@ final class StageSession implements SessionTable.Session {
           throw new StoreException(
               StoreException.Code.CANCELLED, "another task has finished the same piece");
         }
-        yield publishOutput(request, buffer, stepTotals, query, query.getProcessedRowCount(), null);
+        yield publishOutput(
+            request,
+            buffer,
+            stepTotals,
+            task.measureUsage(query, query.getProcessedRowCount()),
+            null);
       }
     };
   }
@@ -289,8 +298,7 @@ final class StageSession implements SessionTable.Session {
       TaskRequest request,
       BlockBuffer buffer,
       long[] stepTotals,
-      RunningQuery query,
-      long processedRowCount,
+      TaskUsage usage,
       @Nullable FragmentId delegatedFragment) {
     LeaderTracker tracker = services.gateway().getLeaderTracker();
     // The task may have read commits of a leadership that began while it ran.
@@ -304,8 +312,7 @@ final class StageSession implements SessionTable.Session {
                 ? IntStream.range(0, wordCounts.length).mapToObj(buffer::readDestination).toList()
                 : List.of(),
             stepTotals,
-            query.getCpuNanos(),
-            processedRowCount,
+            usage,
             Stream.concat(Stream.of(tracker.getAppliedPoint()), tracker.getSourcePoints().stream())
                 .toList(),
             delegatedFragment,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,11 @@ final class StageTask {
   private final QueryMemory outputMemory;
   private final List<PageFetcher> fetchers = new CopyOnWriteArrayList<>();
 
+  private final LongAdder inputWaitNanos = new LongAdder();
+  private final long startNanos = System.nanoTime();
+  private long setupNanos;
+  private long spillBytes;
+
   /** Completes when the rows are no longer needed. */
   private final CompletableFuture<Empty> cancellation = new CompletableFuture<>();
 
@@ -68,6 +74,18 @@ final class StageTask {
 
   boolean isCancelled() {
     return cancellation.isDone();
+  }
+
+  /** Returns the usage so far. Only the task's own thread may call it. */
+  TaskUsage measureUsage(RunningQuery query, long processedRowCount) {
+    return new TaskUsage(
+        processedRowCount,
+        query.getCpuNanos(),
+        System.nanoTime() - startNanos,
+        setupNanos,
+        inputWaitNanos.sum(),
+        query.getSleepNanos(),
+        spillBytes);
   }
 
   /** Copies the blocks of the only input. */
@@ -108,6 +126,7 @@ final class StageTask {
             stage.output().getExchange(),
             request.outputRouting(),
             stage.rowLimit());
+    setupNanos = System.nanoTime() - startNanos;
     try {
       Worker worker = new Worker(execution);
       PipelineRun.runPipeline(
@@ -117,6 +136,7 @@ final class StageTask {
       output.close();
       return findLostSource(Iterables.concat(fetchers, shared.getFetchers()), failure);
     }
+    spillBytes = memory.getPeakSpillByteCount() + shared.takeSpillBytes();
     return new Outcome.Rows(output.getBuffer(), listStepTotals(stage, execution.getProfile()));
   }
 
@@ -176,7 +196,8 @@ final class StageTask {
         memory.getResidentAccount(),
         input,
         PageFetcher.choosePageWordCount(gateway),
-        deadline::checkActive);
+        deadline::checkActive,
+        inputWaitNanos);
   }
 
   /** Throws {@code failure} unless one of {@code inputs} could not pull its rows. */

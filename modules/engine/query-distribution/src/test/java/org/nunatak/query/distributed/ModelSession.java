@@ -157,7 +157,8 @@ final class ModelSession implements SessionTable.Session {
   }
 
   static TaskResult createResult(long[] counts, List<long[]> inlineBlocks) {
-    return new TaskResult(counts, counts, inlineBlocks, new long[0], 0, 0, List.of(), null, null);
+    return new TaskResult(
+        counts, counts, inlineBlocks, new long[0], TaskUsage.NONE, List.of(), null, null);
   }
 
   @Override

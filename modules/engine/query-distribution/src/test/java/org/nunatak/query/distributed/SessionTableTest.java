@@ -69,8 +69,7 @@ class SessionTableTest {
             new long[1],
             List.of(new long[0]),
             new long[0],
-            0,
-            0,
+            TaskUsage.NONE,
             List.of(),
             null,
             null);

@@ -40,6 +40,7 @@ public final class RunningQuery implements AutoCloseable {
   private final AtomicLong processedRowCount = new AtomicLong();
 
   private final AtomicLong cpuNanos = new AtomicLong();
+  private final AtomicLong sleptNanos = new AtomicLong();
 
   /** Null until the query is long. */
   private volatile @Nullable CoreShare coreShare;
@@ -79,6 +80,11 @@ public final class RunningQuery implements AutoCloseable {
   /** Returns the CPU time of the slices that have ended since the query became long. */
   public long getCpuNanos() {
     return cpuNanos.get();
+  }
+
+  /** Returns the time that the threads have slept to keep to the core share. */
+  public long getSleepNanos() {
+    return sleptNanos.get();
   }
 
   public boolean isLong() {
@@ -164,6 +170,7 @@ public final class RunningQuery implements AutoCloseable {
     cpuNanos.addAndGet(sliceCpuNanos);
     long sleepNanos = requireNonNull(coreShare).chargeCpuTime(sliceCpuNanos, now);
     if (sleepNanos >= MIN_SLEEP_NANOS) {
+      sleptNanos.addAndGet(sleepNanos);
       sleepUntil(now + sleepNanos);
     } else if (Thread.currentThread().isVirtual()) {
       Thread.yield();
