@@ -35,6 +35,14 @@ def read_cpu_seconds(stat_file: Path) -> tuple[str, float]:
     return group, (int(user_ticks) + int(system_ticks)) / TICKS_PER_SECOND
 
 
+def read_run_queue_seconds(thread_directory: Path) -> float:
+    """Returns the time for which a thread was runnable without a core."""
+    try:
+        return int((thread_directory / "schedstat").read_text().split()[1]) / 1e9
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+
+
 def sample_cores() -> Sample:
     """Returns the core-seconds of this host by their use."""
     ticks = Path("/proc/stat").read_text().split(maxsplit=9)[1:9]
@@ -62,6 +70,9 @@ def sample_host(directory: Path) -> Sample:
     return sample_cores() | {
         "time": time.time(),
         "sent_packets": int(network["Tcp:OutSegs"]),
+        "retransmitted_packets": int(network["Tcp:RetransSegs"]),
+        "data_packets": int(network["TcpExt:TCPOrigDataSent"]),
+        "tcp_timeouts": int(network["TcpExt:TCPTimeouts"]),
         "sent_bytes": int(network["IpExt:OutOctets"]),
         "read_bytes": sum(int(fields[2]) for fields in disks) * SECTOR_BYTES,
         "written_bytes": sum(int(fields[6]) for fields in disks) * SECTOR_BYTES,
@@ -76,6 +87,8 @@ class NodeSampler:
         self.node = node
         self.process_samples: list[Sample] = []
         self.thread_samples: list[Sample] = []
+        self.wait_samples: list[Sample] = []
+        self._wait_totals: defaultdict[str, float] = defaultdict(float)
         self._previous_seconds: dict[Path, float] = {}
         self._process_total = 0.0
         self._thread_totals: defaultdict[str, float] = defaultdict(float)
@@ -90,8 +103,17 @@ class NodeSampler:
                     group, seconds = self._read_increase(directory / "task" / thread / "stat")
                     if seconds:
                         self._thread_totals[group] += seconds
+                        self._wait_totals[group] += self._read_wait(directory / "task" / thread)
             totals = {group: round(seconds, 2) for group, seconds in self._thread_totals.items()}
             self.thread_samples.append(totals | {"time": time.time()})
+            waits = {group: round(seconds, 2) for group, seconds in self._wait_totals.items()}
+            self.wait_samples.append(waits | {"time": time.time()})
+
+    def _read_wait(self, thread_directory: Path) -> float:
+        seconds = read_run_queue_seconds(thread_directory)
+        increase = seconds - self._previous_seconds.get(thread_directory, 0)
+        self._previous_seconds[thread_directory] = seconds
+        return max(0.0, increase)
 
     def _read_increase(self, stat_file: Path) -> tuple[str, float]:
         try:
@@ -142,6 +164,7 @@ def record_samples(
             str(sampler.node.address): {
                 "process": sampler.process_samples,
                 "threads": sampler.thread_samples,
+                "waits": sampler.wait_samples,
             }
             for sampler in samplers
         }

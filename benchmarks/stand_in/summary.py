@@ -34,6 +34,7 @@ SECTIONS = [
     "Calls/s",
     "Request MB/s",
     "Cores by thread",
+    "Threads waiting for a core",
 ]
 MINIMUM_SHARE = 0.02
 
@@ -107,12 +108,15 @@ def summarize_hosts(step: Step) -> Column:
     column["Withheld share of demand, %", "hosts over 50"] = sum(share > 50 for share in shares)
     for label, key, unit in [
         ("packets/s sent by all", "sent_packets", 1),
+        ("of those with new data", "data_packets", 1),
+        ("of those retransmitted", "retransmitted_packets", 1),
+        ("TCP timeouts/s", "tcp_timeouts", 1),
         ("MB/s sent by all", "sent_bytes", 1e6),
         ("MB/s read from all disks", "read_bytes", 1e6),
         ("MB/s written to all disks", "written_bytes", 1e6),
     ]:
         column["Machines", label] = (
-            sum(divide(host[key], host["time"]) for host in increases) / unit
+            sum(divide(host.get(key, 0), host["time"]) for host in increases) / unit
         )
     samples = (sample for host in step.servers for sample in step.results[host]["samples"])
     column["Machines", "least free disk space, GB"] = (
@@ -160,16 +164,26 @@ def summarize_cpu(step: Step) -> Column:
     for node, metrics in step.metrics.items():
         if metrics["gauges"].get("leader"):
             column["Machines", "cores of the leader"] = node_cores[node]
-    increases = [compute_increases(samples["threads"]) for samples in step.node_samples.values()]
-    cores = sum_by_key(
+    cores = sum_thread_rates(step, "threads")
+    cores["ended threads"] = max(0.0, sum(node_cores.values()) - sum(cores.values()))
+    add_shares(column, "Cores by thread", cores)
+    add_shares(column, "Threads waiting for a core", sum_thread_rates(step, "waits"))
+    return column
+
+
+def sum_thread_rates(step: Step, kind: str) -> dict[str, float]:
+    """Returns the seconds per second of each group of threads, on all nodes together."""
+    increases = [
+        compute_increases(samples[kind])
+        for samples in step.node_samples.values()
+        if kind in samples
+    ]
+    return sum_by_key(
         (group, divide(seconds, node["time"]))
         for node in increases
         for group, seconds in node.items()
         if group != "time"
     )
-    cores["ended threads"] = max(0.0, sum(node_cores.values()) - sum(cores.values()))
-    add_shares(column, "Cores by thread", cores)
-    return column
 
 
 def summarize_metrics(step: Step) -> Column:
