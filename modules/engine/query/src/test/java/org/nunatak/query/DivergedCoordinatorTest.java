@@ -10,6 +10,7 @@ import org.nunatak.node.Histories;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.Lineage;
 import org.nunatak.query.distributed.DistributionMode;
+import org.nunatak.runtime.StoreException;
 
 class DivergedCoordinatorTest {
   @Test
@@ -57,8 +58,14 @@ class DivergedCoordinatorTest {
       cluster.getEngine().getCoordinator().setMode(DistributionMode.ALWAYS);
       LeaderTracker peer = cluster.getNodes().getGateway(1).getLeaderTracker();
       Lineage.Point point = new Lineage.Point(peer.getAppliedPoint().leadershipId(), 1_000_000, 0);
-      // Any node may take over all pieces of the others.
-      for (int index = 0; index < 3; index++) {
+      // The coordinator can learn the point only from a reply, so it must not run all pieces
+      // itself.
+      cluster.setTaskListener((index, _) -> {
+        if (index == 2) {
+          throw new StoreException(StoreException.Code.UNAVAILABLE, "the test refuses this task");
+        }
+      });
+      for (int index = 0; index < 2; index++) {
         cluster.getNodes().getGateway(index).getLeaderTracker().setVisiblePoint(() -> point);
       }
 

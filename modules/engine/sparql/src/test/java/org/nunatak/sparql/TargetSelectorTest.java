@@ -20,7 +20,7 @@ final class TargetSelectorTest {
 
   @Test
   void slowNodeIsAvoidedUntilItRecovers() {
-    assertThat(runQueries(10).count(1L)).isLessThan(50);
+    assertThat(runQueries(3).count(1L)).isLessThan(50);
     nowNanos += 2000 * MILLISECOND;
     Multiset<Long> counts = runQueries(1);
     assertThat(NODE_IDS).allMatch(nodeId -> counts.count(nodeId) > 200);

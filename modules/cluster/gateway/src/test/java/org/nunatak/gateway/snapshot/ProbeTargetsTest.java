@@ -14,7 +14,7 @@ import org.nunatak.rpc.Peer;
 
 final class ProbeTargetsTest {
   private static final long NANOS_PER_MILLI = 1_000_000;
-  private static final long[] LATENCY_MILLIS = {1, 60, 4, 3, 5};
+  private static final long[] LATENCY_MILLIS = {1, 20, 4, 3, 5};
   private static final List<Peer> VOTERS =
       LongStream.rangeClosed(1, 5)
           .mapToObj(nodeId -> new Peer(nodeId, "voter", (int) nodeId))
@@ -50,6 +50,16 @@ final class ProbeTargetsTest {
     assertThat(chooseNodeIds(targets)).containsExactlyInAnyOrder(3L, 4L, 5L);
 
     targets.observeProbe(VOTERS.get(3), CompletableFuture::new);
+    assertThat(chooseNodeIds(targets)).containsExactlyInAnyOrder(1L, 3L, 5L);
+  }
+
+  @Test
+  void usesTheLeaderWhileOneFollowerIsSlowAndAnotherOverdue() {
+    targets.observeProbe(VOTERS.get(3), CompletableFuture::new);
+    nowNanos += 2 * NANOS_PER_MILLI;
+    assertThat(chooseNodeIds(targets)).containsExactlyInAnyOrder(3L, 4L, 5L);
+
+    nowNanos += 28 * NANOS_PER_MILLI;
     assertThat(chooseNodeIds(targets)).containsExactlyInAnyOrder(1L, 3L, 5L);
   }
 

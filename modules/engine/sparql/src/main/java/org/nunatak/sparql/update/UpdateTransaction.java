@@ -127,7 +127,7 @@ final class UpdateTransaction implements AutoCloseable {
     chain = chainMember == null ? null : new ChainedUpdate(chainMember, stored);
     dictionary =
         new TransactionDictionary(
-            chain == null ? stored : chain,
+            chain == null ? stored : chain.getDictionary(),
             termAdmission,
             changes::retainsAdds,
             options,
