@@ -28,7 +28,8 @@ leader.removeJob leader.reservePatterns leader.setAccessRules leader.setShapeBin
 leader.submitBulk load.findCollision load.forwardReport replica.discardTerms replica.sealLoad
 replica.stageSegment replica.stageTerms replica.discardRun load.beginShuffle load.pollShuffleTask
 load.readShufflePage load.completeShuffle load.cancelShuffle load.scanSpans
-lexicon.searchNewTerms.large load.openScan load.sortScan load.shareScan load.closeScan""".split()
+lexicon.searchNewTerms.background load.openScan load.sortScan
+load.shareScan load.closeScan""".split()
 METHODS = (
     ADMIN_METHODS
     + """leader.submit leader.intern leader.progress leader.keepLoadAlive

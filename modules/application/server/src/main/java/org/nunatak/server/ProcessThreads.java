@@ -18,9 +18,11 @@ public final class ProcessThreads {
   private static final int ADDED_CARRIER_LIMIT = 128;
 
   /** The whole node waits for these threads during a collection. */
-  private static final Pattern PAUSE_THREAD_NAMES = Pattern.compile("VM Thread|GC Thread#.*");
+  private static final Pattern PAUSE_THREAD_NAMES =
+      Pattern.compile("VM Thread|GC Thread#.*|RuntimeWorker#.*");
 
-  private static final Pattern HELPER_THREAD_NAMES = Pattern.compile("C[12] Compiler.*|G1 .*");
+  private static final Pattern HELPER_THREAD_NAMES =
+      Pattern.compile("C[12] Compiler.*|G1 .*|Z(Driver|Worker).*");
 
   private ProcessThreads() {}
 

@@ -157,7 +157,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     long callId = pendingCalls.addCall(method, peer, result, connection, timeout);
     connection.sendRequest(
         new MessageFrame(
-            MessageFrame.Kind.CALL, callId, dispatcher.createHeader(peer, method), payload));
+            MessageFrame.Kind.CALL, callId, dispatcher.createHeader(peer, method), payload),
+        /* isShortCall= */ !method.isLongRunning());
     return result;
   }
 
@@ -182,7 +183,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
             dispatcher.createHeader(peer, method),
             payload);
     if (method.trafficClass() != TrafficClass.CONTROL || !returnPaths.trySend(peer, frame)) {
-      getConnection(peer, chooseTrafficClass(method, payloadBytes)).sendRequest(frame);
+      getConnection(peer, chooseTrafficClass(method, payloadBytes))
+          .sendRequest(frame, /* isShortCall= */ false);
     }
   }
 
@@ -201,9 +203,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private static TrafficClass chooseTrafficClass(RpcMethod<?, ?> method, int payloadBytes) {
-    return method.isBulk() && payloadBytes < MIN_ADMITTED_BYTES
+    return method.trafficClass().isBulk() && payloadBytes < MIN_ADMITTED_BYTES
         ? TrafficClass.BULK
-        : method.trafficClass();
+        : method.trafficClass().getCarrierClass();
   }
 
   private OutboundConnection getConnection(Peer peer, TrafficClass trafficClass) {

@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.nunatak.runtime.ThreadClass;
 
 /** The threads of each traffic class, whose number does not depend on the size of the cluster. */
 final class NetworkThreads implements AutoCloseable {
@@ -23,6 +24,9 @@ final class NetworkThreads implements AutoCloseable {
   NetworkThreads() {
     int interactiveCount = Math.clamp((Runtime.getRuntime().availableProcessors() + 2) / 4, 1, 4);
     for (TrafficClass trafficClass : TrafficClass.values()) {
+      if (trafficClass.getCarrierClass() != trafficClass) {
+        continue;
+      }
       DefaultThreadFactory factory =
           new DefaultThreadFactory(trafficClass.name().toLowerCase(Locale.ROOT), true);
       groups.put(
@@ -33,7 +37,14 @@ final class NetworkThreads implements AutoCloseable {
               NioIoHandler.newFactory()));
       // Started now, the threads cannot inherit the class of a background sender.
       getGroup(trafficClass)
-          .forEach(thread -> thread.execute(() -> THREAD_CLASS.set(trafficClass)));
+          .forEach(thread -> thread.execute(() -> initializeThread(trafficClass)));
+    }
+  }
+
+  private static void initializeThread(TrafficClass trafficClass) {
+    THREAD_CLASS.set(trafficClass);
+    if (trafficClass.isBulk()) {
+      ThreadClass.TRANSFER.applyToCurrentThread();
     }
   }
 
@@ -42,7 +53,7 @@ final class NetworkThreads implements AutoCloseable {
   }
 
   EventLoopGroup getGroup(TrafficClass trafficClass) {
-    return requireNonNull(groups.get(trafficClass));
+    return requireNonNull(groups.get(trafficClass.getCarrierClass()));
   }
 
   /** Closes all channels and, unless called on one of the threads, waits for the threads to end. */

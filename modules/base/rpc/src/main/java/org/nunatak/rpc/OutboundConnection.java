@@ -69,15 +69,16 @@ final class OutboundConnection extends Connection {
 
   /**
    * Queues {@code frame}. Its call, if it has one, is already pending and fails if it is dropped.
+   * Only a short call counts toward the {@link RequestWindow}.
    */
-  void sendRequest(MessageFrame frame) {
+  void sendRequest(MessageFrame frame, boolean isShortCall) {
     if (!writer.hasCapacity()) {
       pendingCalls.abortCall(frame.callId(), "the outbound queue is full");
       return;
     }
     isAwaitingAnswer = true;
     RequestWindow currentWindow = window;
-    if (currentWindow == null || frame.kind() != MessageFrame.Kind.CALL) {
+    if (currentWindow == null || !isShortCall) {
       writer.addCoalescedFrame(frame);
     } else {
       writer.queueFrame(frame);

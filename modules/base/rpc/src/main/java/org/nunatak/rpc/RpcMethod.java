@@ -40,6 +40,13 @@ public record RpcMethod<Q, R>(
         name, Codecs.of(requestType), Codecs.of(responseType), TrafficClass.BULK);
   }
 
+  /** Returns a method of the traffic class for long reads with derived codecs. */
+  public static <Q, R> RpcMethod<Q, R> ofLongRead(
+      String name, Class<Q> requestType, Class<R> responseType) {
+    return new RpcMethod<>(
+        name, Codecs.of(requestType), Codecs.of(responseType), TrafficClass.LONG_READ);
+  }
+
   /** Returns a method of the control traffic class with derived codecs. */
   public static <Q, R> RpcMethod<Q, R> ofControl(
       String name, Class<Q> requestType, Class<R> responseType) {
@@ -64,8 +71,9 @@ public record RpcMethod<Q, R>(
     return new RpcMethod<>(name, requestCodec, responseCodec, trafficClass, true);
   }
 
-  public boolean isBulk() {
-    return trafficClass == TrafficClass.BULK || trafficClass == TrafficClass.LONG_TERMS;
+  /** Returns whether a late response is no sign of a slow node. */
+  public boolean isLongRunning() {
+    return trafficClass.isBulk() || trafficClass == TrafficClass.LONG_READ;
   }
 
   /** Returns the hash of the name, which stands for this method on the wire. */

@@ -8,7 +8,7 @@ public enum TrafficClass {
   CONTROL,
   /** Latency-sensitive reads. */
   INTERACTIVE,
-  /** Large messages. */
+  /** Large messages of loads, copies and long queries. No short request may wait for one. */
   BULK,
 
   /**
@@ -20,5 +20,20 @@ public enum TrafficClass {
   /**
    * Small messages whose delay must show the state of a machine, and not a queue of other messages.
    */
-  LIVENESS
+  LIVENESS,
+
+  /**
+   * Reads that a client waits for, and that may take long. They use the connections of {@link
+   * #INTERACTIVE}, so their messages should be under a megabyte.
+   */
+  LONG_READ;
+
+  /** Returns the class whose connections and threads carry this one. */
+  TrafficClass getCarrierClass() {
+    return this == LONG_READ ? INTERACTIVE : this;
+  }
+
+  boolean isBulk() {
+    return this == BULK || this == LONG_TERMS;
+  }
 }

@@ -101,6 +101,29 @@ class NettyTransportTest {
   }
 
   @Test
+  void answersALongReadWhileTheBulkThreadIsBlocked() throws Exception {
+    RpcMethod<Long, Empty> transfer = RpcMethod.ofBulk("transfer", Long.class, Empty.class);
+    RpcMethod<Long, Long> read = RpcMethod.ofLongRead("read", Long.class, Long.class);
+    CompletableFuture<Empty> blocked = new CompletableFuture<>();
+    CompletableFuture<Empty> released = new CompletableFuture<>();
+    server.register(
+        transfer,
+        Runnable::run,
+        _ -> {
+          blocked.complete(Empty.INSTANCE);
+          return CompletableFuture.completedFuture(released.join());
+        });
+    server.register(read, Runnable::run, CompletableFuture::completedFuture);
+    client.send(serverPeer, transfer, 0L);
+    try {
+      blocked.get(30, TimeUnit.SECONDS);
+      assertThat(client.call(serverPeer, read, 7L, TIMEOUT).join()).isEqualTo(7L);
+    } finally {
+      released.complete(Empty.INSTANCE);
+    }
+  }
+
+  @Test
   void deliversOneWayMessages() throws Exception {
     CompletableFuture<String> received = registerSilentHandler(server);
     client.send(serverPeer, NOTIFY, "naïve");

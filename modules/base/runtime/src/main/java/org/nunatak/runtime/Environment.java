@@ -15,7 +15,10 @@ public interface Environment {
   /** Creates an event loop. An exception that escapes one of its tasks halts the node. */
   EventLoop createEventLoop(String name);
 
-  /** Returns the executor for short blocking operations on the commit path, such as an fsync. */
+  /**
+   * Returns the executor for short blocking operations that a client waits for, such as an fsync.
+   * It has the highest priority and one queue, so it is not for loads and long queries.
+   */
   Executor getIoExecutor();
 
   /** Creates a serial executor with its own thread, for fsyncs that must queue behind nothing. */
@@ -25,7 +28,8 @@ public interface Environment {
   Executor getBackgroundExecutor();
 
   /**
-   * Returns the executor for the reads of other nodes' long queries, which gives way to requests.
+   * Returns the executor for steps of loads and long queries that take milliseconds and wait for no
+   * other task. It gives way to requests.
    */
   default Executor getBulkReadExecutor() {
     return getIoExecutor();

@@ -92,6 +92,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     copyExecutor = createPool("copy-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
     coldReadExecutor =
         createPool("cold-read-", ShortReadExecutor.THREAD_COUNT, ThreadClass.PROTOCOL);
+    coldReadExecutor.prestartAllCoreThreads();
     wakeUpDelayMeter =
         new WakeUpDelayMeter(createEventLoop("delay-meter"), WAKE_UP_SAMPLE_INTERVAL);
   }

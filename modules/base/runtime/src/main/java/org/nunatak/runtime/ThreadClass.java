@@ -48,6 +48,12 @@ public enum ThreadClass {
   JVM_HELPER(Linux.SCHED_OTHER, 5, 3_000_000),
 
   /**
+   * Moves and encrypts bulk messages. It preempts the background work that waits for them, and no
+   * request.
+   */
+  TRANSFER(Linux.SCHED_OTHER, 10, 2_000_000),
+
+  /**
    * Never preempts another thread, and gets about a tenth of a core that it shares with a request.
    */
   BACKGROUND(selectBackgroundPolicy(), 15, 3_000_000);

@@ -52,7 +52,9 @@ final class StagingServer {
         });
     transport.register(ReplicaMethods.SEAL_LOAD, Runnable::run, this::sealLoad);
     transport.register(
-        ReplicaMethods.STAGE_TERMS, context.environment().getIoExecutor(), this::prepareTerms);
+        ReplicaMethods.STAGE_TERMS,
+        context.environment().getBulkReadExecutor(),
+        this::prepareTerms);
     transport.register(
         ReplicaMethods.DISCARD_TERMS,
         context.loop(),

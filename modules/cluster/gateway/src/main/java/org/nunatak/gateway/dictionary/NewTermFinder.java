@@ -82,7 +82,8 @@ public final class NewTermFinder {
                       read.getTimestamp(),
                       lookUpTerms(read.getLexicon(), search.terms(), search.starts()));
               return new SearchResult(lookup, shardEnds.get());
-            });
+            },
+            /* isBackground= */ () -> true);
   }
 
   /**

@@ -16,6 +16,7 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.TrafficClass;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -63,17 +64,18 @@ final class ShardedRead<Q, R> {
     this.context = context;
     smallOperation = reader.registerShortRead(method, handler);
     Executor executor = context.environment().getIoExecutor();
-    largeOperation = reader.register(createBulkMethod(method, ".large"), executor, handler);
+    largeOperation =
+        reader.register(deriveMethod(method, ".large", TrafficClass.LONG_READ), executor, handler);
     backgroundOperation =
         isBackground != null
             ? reader.register(
-                createBulkMethod(method, ".background"),
+                deriveMethod(method, ".background", TrafficClass.BULK),
                 context.environment().getBulkReadExecutor(),
                 handler)
             : largeOperation;
     sequentialOperation =
         reader.register(
-            createBulkMethod(method, ".sequential").withLongTerms(),
+            deriveMethod(method, ".sequential", TrafficClass.LONG_TERMS),
             MoreExecutors.newSequentialExecutor(executor),
             handler);
   }
@@ -92,9 +94,10 @@ final class ShardedRead<Q, R> {
     return new ShardedRead<>(this, smallOperation.withImmediateHedges());
   }
 
-  private static <Q, R> RpcMethod<Q, R> createBulkMethod(RpcMethod<Q, R> method, String suffix) {
+  private static <Q, R> RpcMethod<Q, R> deriveMethod(
+      RpcMethod<Q, R> method, String suffix, TrafficClass trafficClass) {
     return new RpcMethod<>(
-        method.name() + suffix, method.requestCodec(), method.responseCodec(), true);
+        method.name() + suffix, method.requestCodec(), method.responseCodec(), trafficClass);
   }
 
   /**

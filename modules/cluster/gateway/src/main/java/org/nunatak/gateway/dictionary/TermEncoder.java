@@ -211,7 +211,7 @@ public final class TermEncoder {
     // Long work must not run on the network thread or the apply loop that completes a wait.
     Executor executor =
         terms.getCount() > ShardedRead.SMALL_BATCH_SIZE || terms.hasLongTerm()
-            ? context.environment().getIoExecutor()
+            ? context.environment().getBulkReadExecutor()
             : Runnable::run;
     Supplier<SearchStarts> shardEnds = context.replica().getLexicon().recordShardEnds();
     return finder

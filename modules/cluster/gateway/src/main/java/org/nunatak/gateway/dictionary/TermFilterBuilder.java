@@ -110,7 +110,8 @@ public final class TermFilterBuilder {
   private volatile @Nullable TermFilter filter;
 
   /**
-   * Polls use the I/O executor, because behind a compaction they would outlast the leader's window.
+   * Polls avoid the background executor, because behind a compaction they would outlast the
+   * leader's window.
    */
   public TermFilterBuilder(GatewayContext context, RangeReader reader) {
     this.context = context;
@@ -118,7 +119,7 @@ public final class TermFilterBuilder {
     hashRead =
         reader.register(
             RpcMethod.ofBulk("lexicon.readHashes", Request.class, Response.class),
-            context.environment().getIoExecutor(),
+            context.environment().getBulkReadExecutor(),
             TermFilterBuilder::readHashes);
     context.leaderTracker().addListener(this::handleHeartbeat);
   }
@@ -138,7 +139,7 @@ public final class TermFilterBuilder {
     isPolling = true;
     polledTermCount = 0;
     CompletableFuture.completedFuture(heartbeat)
-        .thenComposeAsync(this::pollShards, context.environment().getIoExecutor())
+        .thenComposeAsync(this::pollShards, context.environment().getBulkReadExecutor())
         .whenComplete((_, _) -> {
           nextPollNanos = context.loop().getNanoTime() + choosePollInterval().toNanos();
           polledLogTerm = heartbeat.term();
@@ -201,7 +202,7 @@ public final class TermFilterBuilder {
                   ? readPages(context.leaderTracker().getCommittedPosition())
                   : CompletableFuture.completedFuture(null);
             },
-            context.environment().getIoExecutor());
+            context.environment().getBulkReadExecutor());
   }
 
   /** Returns whether the shard's filter needs further hashes at once. */

@@ -196,7 +196,8 @@ final class TermMinter {
       CompletableFuture<Long> stagedPosition =
           Futures.collect(rangesByNode.keySet().stream().map(this::sendPart).toList())
               .thenComposeAsync(
-                  _ -> orderConfirmedRanges(stagedRanges), context.environment().getIoExecutor());
+                  _ -> orderConfirmedRanges(stagedRanges),
+                  context.environment().getBulkReadExecutor());
       return loggedRanges.isEmpty()
           ? stagedPosition
           : findLastPosition(
@@ -283,7 +284,7 @@ final class TermMinter {
     private CompletableFuture<Long> repeatAfter(CompletableFuture<?> event, List<Range> ranges) {
       return event.thenComposeAsync(
           _ -> stageBatch(terms.select(listIndexes(ranges).toIntArray()), starts, attemptsLeft - 1),
-          context.environment().getIoExecutor());
+          context.environment().getBulkReadExecutor());
     }
 
     private void discardParts(Predicate<List<Range>> isUnused) {

@@ -61,8 +61,8 @@ public interface RangeReader {
 
   /**
    * Registers a kind of read; every node must do so at startup. A read that is not {@link
-   * RpcMethod#isBulk} is expected to be short and is hedged after a few milliseconds; a bulk one is
-   * repeated elsewhere only if its node fails or does not answer a ping.
+   * RpcMethod#isLongRunning} is hedged after a few milliseconds; a long one is repeated elsewhere
+   * only if its node fails or does not answer a ping.
    */
   <Q, R> Operation<Q, R> register(RpcMethod<Q, R> method, Executor executor, Handler<Q, R> handler);
 

@@ -51,7 +51,7 @@ final class ReadEndpoint<Q, R> {
   }
 
   boolean isBulk() {
-    return method.isBulk();
+    return method.isLongRunning();
   }
 
   CompletableFuture<R> read(

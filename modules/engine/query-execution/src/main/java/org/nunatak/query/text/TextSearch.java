@@ -113,12 +113,12 @@ public final class TextSearch implements AutoCloseable {
     RangeReader reader = gateway.getRangeReader();
     fragmentOperation =
         reader.register(
-            RpcMethod.ofBulk("lexicon.searchText", Request.class, Matches.class),
+            RpcMethod.ofLongRead("lexicon.searchText", Request.class, Matches.class),
             this::enqueueSearch,
             this::matchFragments);
     wordOperation =
         reader.register(
-            RpcMethod.ofBulk("lexicon.searchWords", WordRequest.class, WordResponse.class),
+            RpcMethod.ofLongRead("lexicon.searchWords", WordRequest.class, WordResponse.class),
             this::enqueueSearch,
             this::rankWords);
     gateway

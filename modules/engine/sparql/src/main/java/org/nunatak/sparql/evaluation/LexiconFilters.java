@@ -25,6 +25,7 @@ import org.nunatak.protocol.SpanSet;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
 import org.nunatak.runtime.memory.AccountedCache;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -66,7 +67,7 @@ final class LexiconFilters {
         ThreadPools.createElasticPool(
             threadCount,
             Duration.ofSeconds(10),
-            Thread.ofPlatform().name("lexicon-filter-", 0).daemon().factory());
+            ThreadClass.BACKGROUND.createDaemonFactory("lexicon-filter-"));
     operation =
         gateway
             .getRangeReader()
