@@ -53,6 +53,7 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
+  @Mixin private MessageOption message = new MessageOption();
   @Mixin private JobOptions job = new JobOptions();
 
   @Option(
@@ -155,7 +156,8 @@ final class LoadCommand implements Callable<Integer> {
     NodeClient client = endpoint.createClient();
     job.runJob(
         client,
-        JobOptions.createRequest(client, "load", inputs.getFirst())
+        message
+            .addHeader(JobOptions.createRequest(client, "load", inputs.getFirst()))
             .addParameter("graph", graphIri)
             .addParameter("format", formatName)
             .addParameter("base", baseIri)
@@ -236,7 +238,8 @@ final class LoadCommand implements Callable<Integer> {
         rejects,
         membership,
         isSpoolOff ? null : spoolDirectory,
-        LoadOptions.DEFAULT_PART_BYTE_COUNT);
+        LoadOptions.DEFAULT_PART_BYTE_COUNT,
+        message.getMessage());
   }
 
   private static boolean isSameFile(Path first, Path second) throws IOException {

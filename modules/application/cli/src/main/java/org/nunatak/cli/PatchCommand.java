@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Applies an RDF Patch, such as the output of changes, as one atomic commit.")
 final class PatchCommand implements Callable<Integer> {
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
+  @Mixin private MessageOption message = new MessageOption();
 
   @Parameters(paramLabel = "FILE", description = "The patch; - is standard input.")
   private Path file = Path.of("");
@@ -29,9 +30,8 @@ final class PatchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (InputStream input = PipedInput.openFile(file)) {
       NodeClient.Request request =
-          endpoint
-              .createClient()
-              .createRequest("POST", "/patch")
+          message
+              .addHeader(endpoint.createClient().createRequest("POST", "/patch"))
               .setHeader("Idempotency-Key", idempotencyKey);
       String report =
           WriteRequests.sendStreamedWrite(

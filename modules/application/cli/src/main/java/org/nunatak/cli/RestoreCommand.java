@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Restores a backup into a new cluster, or graphs of it into a serving one.")
 final class RestoreCommand implements Callable<Integer> {
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
+  @Mixin private MessageOption message = new MessageOption();
   @Mixin private GraphOptions graphs = new GraphOptions();
 
   @Parameters(paramLabel = "LOCATION", description = "Where the backup or archive command wrote.")
@@ -52,6 +53,9 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (graphs.isEmpty() && !message.getMessage().isEmpty()) {
+      throw new CommandException("--message needs --graph or --default-graph");
+    }
     NodeClient client = endpoint.createClient();
     if (job.isShared(location)) {
       if (assumesNoRollback || ignoresRollback) {
@@ -61,7 +65,8 @@ final class RestoreCommand implements Callable<Integer> {
       job.runJob(
           client,
           graphs
-              .addParameters(JobOptions.createRequest(client, "restore", location))
+              .addParameters(
+                  message.addHeader(JobOptions.createRequest(client, "restore", location)))
               .addParameter("backup", backupNumber)
               .addParameter("until", target));
       return 0;
@@ -75,7 +80,7 @@ final class RestoreCommand implements Callable<Integer> {
     String roleDigests = directory.readRoleDigests(number);
     // A refusal during the upload would surface only as a broken connection.
     graphs
-        .addParameters(client.createRequest("GET", "/restore"))
+        .addParameters(message.addHeader(client.createRequest("GET", "/restore")))
         .setHeader(RoleDigests.HEADER, roleDigests)
         .sendForText();
     if (!ignoresRollback) {
@@ -90,7 +95,7 @@ final class RestoreCommand implements Callable<Integer> {
           byteCount -> progress.showText("Sent " + Units.formatSize(byteCount));
       NodeClient.Request request =
           graphs
-              .addParameters(client.createRequest("POST", "/restore"))
+              .addParameters(message.addHeader(client.createRequest("POST", "/restore")))
               .addParameter("backup-timestamp", Long.toString(backupTimestamp))
               .setHeader(RoleDigests.HEADER, roleDigests)
               .setBody(

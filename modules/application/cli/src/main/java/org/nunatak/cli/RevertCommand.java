@@ -12,6 +12,7 @@ import picocli.CommandLine.Option;
 @Command(description = "Returns graphs, or the store, to a retained snapshot as a new commit.")
 final class RevertCommand implements Callable<Integer> {
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
+  @Mixin private MessageOption message = new MessageOption();
   @Mixin private GraphOptions graphs = new GraphOptions();
 
   @Option(
@@ -32,7 +33,8 @@ final class RevertCommand implements Callable<Integer> {
     }
     NodeClient.Request request =
         graphs
-            .addParameters(endpoint.createClient().createRequest("POST", "/revert"))
+            .addParameters(
+                message.addHeader(endpoint.createClient().createRequest("POST", "/revert")))
             .addParameter("to", targetSnapshot)
             .addParameter("all", includesAllGraphs ? "true" : null);
     UndoReport report =

@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Undoes one retained commit as a new commit, and keeps later ones.")
 final class UndoCommand implements Callable<Integer> {
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
+  @Mixin private MessageOption message = new MessageOption();
 
   @Parameters(paramLabel = "T", description = "The timestamp of the commit.")
   private long commitTimestamp;
@@ -19,9 +20,8 @@ final class UndoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeClient.Request request =
-        endpoint
-            .createClient()
-            .createRequest("POST", "/undo")
+        message
+            .addHeader(endpoint.createClient().createRequest("POST", "/undo"))
             .addParameter("commit", commitTimestamp);
     UndoReport report =
         WriteRequests.sendWrite(

@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
     description = "Runs a SPARQL update as one atomic transaction and prints its commit timestamp.")
 final class UpdateCommand implements Callable<Integer> {
   @Mixin private SparqlOptions options = new SparqlOptions();
+  @Mixin private MessageOption message = new MessageOption();
 
   @Option(
       names = "--idempotency-key",
@@ -39,7 +40,8 @@ final class UpdateCommand implements Callable<Integer> {
       System.out.println(readReport(request.addParameter("dry-run", true)));
       return 0;
     }
-    request
+    message
+        .addHeader(request)
         .addParameter("counts", printsCounts ? true : null)
         .setHeader("Idempotency-Key", idempotencyKey);
     System.out.println(

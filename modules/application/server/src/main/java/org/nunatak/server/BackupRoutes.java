@@ -221,7 +221,8 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
             exchange.getParameters().get("graph"),
             exchange.getParameters().get("base"),
             exchange.getParameters().getFlag("replace"),
-            exchange.getParameters().getFlag("replace-named-graphs")),
+            exchange.getParameters().getFlag("replace-named-graphs"),
+            exchange.getCommitMessage()),
         ClusterJob.NO_HOLD);
   }
 
@@ -249,6 +250,8 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
     }
     if (request instanceof JobRequest.Restore restore) {
       service.checkRoles(exchange.getPrincipal().name(), exchange.getPrincipal().groups(), restore);
+    } else if (request instanceof JobRequest.RestoreGraphs restore) {
+      request = restore.withMessage(exchange.getCommitMessage());
     }
     return startJob(exchange, request, ClusterJob.NO_HOLD);
   }

@@ -132,6 +132,8 @@ final class DataServices implements AutoCloseable {
             gateway.getCommitHistory(), gateway.getTimelines(), gateway.getNamedSnapshots());
     new SnapshotRoutes(gateway, timeResolver, runningRequests).addTo(routes);
     routes.setGrantAuthorizer(new GrantAuthorizer(gateway.getAccess(), gateway.getMemory()));
+    routes.setClusterVersionSource(
+        () -> gateway.getTransport().getClusterVersion().getActiveVersion());
     routes.setTicketSource(gateway::getSnapshotTicket);
     routes.setKeyWatcher(
         () -> gateway.getLeaderTracker().getExpiredKeyPosition().orElse(Routes.NO_POSITION),

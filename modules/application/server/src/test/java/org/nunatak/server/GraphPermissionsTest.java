@@ -642,7 +642,8 @@ class GraphPermissionsTest {
             new LoadMethods.GroupLoad(1, List.of(1L), ""),
             null,
             "abort",
-            null);
+            null,
+            "");
 
     for (long graphId : new long[] {hiddenGraphId, 0}) {
       assertThatThrownBy(() ->

@@ -3,10 +3,18 @@ package org.nunatak.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.jena.atlas.io.IndentedLineBuffer;
+import org.apache.jena.datatypes.xsd.XSDDatatype;
+import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
+import org.apache.jena.riot.out.NodeFormatter;
+import org.apache.jena.riot.out.NodeFormatterTTL;
+import org.apache.jena.riot.system.PrefixMapFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -70,9 +78,103 @@ class PatchInputTest {
     assertThat(readLines(client, "/export")).isEmpty();
   }
 
+  /**
+   * The expected terms are written with their datatypes, and the patch with the formatter of Jena's
+   * writer.
+   */
+  @Test
+  void acceptsTheAbbreviatedLiteralsOfJena() throws Exception {
+    List<Node> objects = new ArrayList<>();
+    for (String text :
+        List.of(
+            "1", "-07", "+3", "1.50", ".5", "-0.0", "1e3", "1.E-3", "-.5e+2", "1.", "INF", "true",
+            "false", "x y")) {
+      for (XSDDatatype type :
+          List.of(
+              XSDDatatype.XSDinteger,
+              XSDDatatype.XSDdecimal,
+              XSDDatatype.XSDdouble,
+              XSDDatatype.XSDboolean)) {
+        objects.add(NodeFactory.createLiteralDT(text, type));
+      }
+    }
+    NodeFormatter formatter = new NodeFormatterTTL(null, PrefixMapFactory.emptyPrefixMap());
+    IndentedLineBuffer patch = new IndentedLineBuffer();
+    StringBuilder explicitPatch = new StringBuilder();
+    patch.print("H count 1.5 .\nTX .\nZ .\n");
+    for (Node object : objects) {
+      patch.print("A <u:s> <u:p> ");
+      formatter.format(patch, object);
+      patch.print(" <u:abbreviated> .\n");
+      explicitPatch.append(
+          "A <u:s> <u:p> %s <u:explicit> .\n"
+              .formatted(
+                  "\"%s\"^^<%s>"
+                      .formatted(object.getLiteralLexicalForm(), object.getLiteralDatatypeURI())));
+    }
+    TestClient client = TARGET.createClient(0);
+
+    getTimestamp(sendPatch(client, patch.asString() + "TC .\n" + explicitPatch));
+
+    assertThat(patch.asString()).contains(" 1.50 <", " -.5e+2 <", " true <");
+    assertThat(
+            readLines(client, "/export?graph=u:abbreviated").stream()
+                .map(line -> line.replace("u:abbreviated", "u:explicit")))
+        .isNotEmpty()
+        .isEqualTo(readLines(client, "/export?graph=u:explicit"));
+  }
+
+  @Test
+  void mapsALabelThatNQuadsLacksToOneNode() throws Exception {
+    TestClient client = TARGET.createClient(0);
+
+    getTimestamp(
+        sendPatch(
+            client,
+            "A <_:-5f:1a:-7f> <u:p> 1 <u:labels> .\nA <_:-5f:1a:-7f> <u:p> 2 <u:labels>.\nA <_:-5f:1a:-7e> <u:p> 3 <u:labels> ."));
+    getTimestamp(sendPatch(client, "D <_:-5f:1a:-7f> <u:p> 1 <u:labels> ."));
+
+    List<String> lines = readLines(client, "/export?graph=u:labels");
+    assertThat(lines.stream().map(line -> line.substring(0, line.indexOf(' '))).distinct())
+        .hasSize(2)
+        .allMatch(label -> label.matches("_:b-\\p{XDigit}+"));
+    assertThat(lines).hasSize(2).noneMatch(line -> line.contains("\"1\""));
+  }
+
+  @Test
+  void skipsTheRowsOfAbortedTransactions() throws Exception {
+    StringBuilder patch = new StringBuilder();
+    List<String> expectedLines = new ArrayList<>();
+    for (int transaction = 0; transaction < 60; transaction++) {
+      patch.append("TX .\n");
+      for (int row = 0; row < 2000; row++) {
+        String line = "<u:s/%d> <u:p> <u:o/%d> <u:aborts> .".formatted(transaction, row);
+        patch.append("A ").append(line).append('\n');
+        if (transaction % 3 == 0) {
+          expectedLines.add(line);
+        }
+      }
+      patch.append(transaction % 3 == 0 ? "TC .\n" : "TA .\n");
+    }
+    TestClient client = TARGET.createClient(0);
+
+    getTimestamp(sendPatch(client, patch.toString()));
+    HttpResponse<String> refusal =
+        sendPatch(client, "TX .\n" + "A <u:s> <u:p> <u:o> <u:aborts> .\n".repeat(100_000) + "TA .");
+
+    assertThat(refusal.statusCode()).isEqualTo(400);
+    assertThat(refusal.body()).contains("line 100002", "1 MiB");
+    assertThat(readLines(client, "/export?graph=u:aborts"))
+        .isEqualTo(expectedLines.stream().sorted().toList());
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "A <u:s> <u:p> 1e .",
+        "A <u:s> <u:p> + .",
+        "A <u:s> <u:p> trueish .",
+        "A 1 <u:p> <u:o> .",
         "TX .",
         "TC .",
         "TA .",

@@ -10,8 +10,8 @@ import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.runtime.memory.RequestAccount;
 
 /**
- * The time limit, cancellation flag, scheduling class, memory account and authorization of one
- * request. Thread-safe.
+ * The time limit, cancellation flag, scheduling class, memory account, authorization and commit
+ * message of one request. Thread-safe.
  */
 public final class Deadline {
   /** How often a blocked request checks whether it must stop. */
@@ -31,6 +31,7 @@ public final class Deadline {
   private volatile @Nullable String progress;
 
   private volatile Authorization authorization = Authorization.IRREVOCABLE;
+  private volatile String commitMessage = "";
 
   /** Guarded by this. */
   private boolean isCommitting;
@@ -80,6 +81,7 @@ public final class Deadline {
     Deadline detached = new Deadline(nanoClock, startNanos, timeoutNanos, null);
     detached.memory = getRoot().memory;
     detached.authorization = getAuthorization();
+    detached.commitMessage = getCommitMessage();
     return detached;
   }
 
@@ -90,6 +92,16 @@ public final class Deadline {
 
   public Authorization getAuthorization() {
     return getRoot().authorization;
+  }
+
+  /** Sets the text that the log stores with the request's commit. */
+  public void setCommitMessage(String message) {
+    getRoot().commitMessage = message;
+  }
+
+  /** Returns the argument of {@link #setCommitMessage}, or an empty string. */
+  public String getCommitMessage() {
+    return getRoot().commitMessage;
   }
 
   /**

@@ -26,6 +26,7 @@ import org.nunatak.term.TermBatch;
  * @param shapeCheck required for a commit or a load while any shapes are bound
  * @param unconfirmedRevision the first revision of the {@link AccessRules} against which the sender
  *     has not confirmed the rights of {@code user}, or {@link #ANY_REVISION}
+ * @param message see {@link Attribution#message}
  */
 public record Submission(
     LogRecord.Outcome record,
@@ -38,7 +39,8 @@ public record Submission(
     long reservationId,
     long senderTerm,
     @Nullable ShapeCheck shapeCheck,
-    @Since(value = 5, ignorable = true) long unconfirmedRevision) {
+    @Since(value = 5, ignorable = true) long unconfirmedRevision,
+    @Since(6) String message) {
   public static final long NO_RESERVATION = 0;
 
   /** Like {@link #NO_RESERVATION}, from a sender that asks for {@link Held} instead of a wait. */
@@ -68,7 +70,8 @@ public record Submission(
         NO_RESERVATION,
         ANY_TERM,
         null,
-        ANY_REVISION);
+        ANY_REVISION,
+        "");
   }
 
   public @Nullable ChainLink getChainLink() {
@@ -87,7 +90,8 @@ public record Submission(
         reservationId,
         term,
         shapeCheck,
-        unconfirmedRevision);
+        unconfirmedRevision,
+        message);
   }
 
   /** Returns this submission of a commit with {@code ids} in place of its {@link NewTerms}. */
@@ -103,7 +107,8 @@ public record Submission(
         reservationId,
         senderTerm,
         shapeCheck == null ? null : shapeCheck.resolvePlaceholders(ids),
-        unconfirmedRevision);
+        unconfirmedRevision,
+        message);
   }
 
   /**

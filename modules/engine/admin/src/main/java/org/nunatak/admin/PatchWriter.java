@@ -67,6 +67,9 @@ final class PatchWriter {
         writeHeader(
             "time", NodeFactory.createLiteralDT(attribution.formatTime(), XSDDatatype.XSDdateTime));
         writeHeader("user", NodeFactory.createLiteralString(attribution.user()));
+        if (!attribution.message().isEmpty()) {
+          writeHeader("message", NodeFactory.createLiteralString(attribution.message()));
+        }
       }
       writer.writeAscii("TX .\n");
     }

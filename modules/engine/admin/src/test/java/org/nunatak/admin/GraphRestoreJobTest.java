@@ -56,7 +56,7 @@ class GraphRestoreJobTest {
     String location = directory.resolve("backups").toString();
     awaitSuccess(startJob(new JobRequest.Backup(location, cluster.commitText(STATEMENT, ""))));
     cluster.commitText("", STATEMENT);
-    restore = new JobRequest.RestoreGraphs(location, 1, new GraphSelection(true, List.of()));
+    restore = new JobRequest.RestoreGraphs(location, 1, new GraphSelection(true, List.of()), "");
   }
 
   @AfterEach
@@ -162,7 +162,7 @@ class GraphRestoreJobTest {
               "admin",
               Deadline.createUnlimited());
     } else {
-      awaitSuccess(startJob(new JobRequest.RestoreGraphs(location.toString(), 1, graphs)));
+      awaitSuccess(startJob(new JobRequest.RestoreGraphs(location.toString(), 1, graphs, "")));
     }
 
     assertThat(cluster.exportText(OptionalLong.empty()).lines().sorted().toList())

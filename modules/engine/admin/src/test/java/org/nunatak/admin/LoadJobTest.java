@@ -172,7 +172,7 @@ class LoadJobTest {
 
   private long startJob(Path location, boolean replacesGraph) {
     return jobs.startJob(
-            new JobRequest.Load(location.toString(), null, null, null, replacesGraph, false),
+            new JobRequest.Load(location.toString(), null, null, null, replacesGraph, false, ""),
             ClusterJob.NO_HOLD,
             "admin",
             AdminCluster.TIMEOUT)

@@ -164,7 +164,8 @@ final class HotKeyTest {
         1,
         Submission.ANY_TERM,
         null,
-        Submission.ANY_REVISION);
+        Submission.ANY_REVISION,
+        "");
   }
 
   @ParameterizedTest

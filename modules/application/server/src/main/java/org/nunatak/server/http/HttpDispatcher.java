@@ -59,6 +59,7 @@ public final class HttpDispatcher {
       String.join(
           ", ",
           "Accept",
+          HttpExchange.MESSAGE_HEADER,
           "Authorization",
           "Content-Type",
           "Content-Encoding",
@@ -486,6 +487,7 @@ public final class HttpDispatcher {
       if (route.method().equals("GET") || route.method().equals("DELETE")) {
         exchange.requireEmptyBody();
       }
+      exchange.readCommitMessage(requireNonNull(routes));
       route.handler().handle(exchange);
     } catch (Throwable failure) {
       finishWithFailure(request, route, exchange, failure);

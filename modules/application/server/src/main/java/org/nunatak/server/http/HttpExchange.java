@@ -16,11 +16,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.snapshot.SnapshotService;
 import org.nunatak.load.parse.Decompression;
+import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Cancellable;
@@ -51,6 +53,11 @@ public final class HttpExchange {
    * The response header of a 503 from a node that serves requests, but has no room for this one.
    */
   public static final String OVERLOADED_HEADER = "Nunatak-Overloaded";
+
+  /** The request header with the message of a commit, in UTF-8 that may be percent-encoded. */
+  public static final String MESSAGE_HEADER = "Nunatak-Message";
+
+  private static final Pattern PERCENT_ESCAPE = Pattern.compile("%(\\p{XDigit}{2})");
 
   /** The number of results in a validation report. */
   public static final String RESULT_COUNT_HEADER = "Nunatak-Result-Count";
@@ -86,6 +93,7 @@ public final class HttpExchange {
   private volatile @Nullable Deadline deadline;
   private String operation = "other";
   private String description = "";
+  private String commitMessage = "";
   private volatile Duration ownSnapshotLifetime = Duration.ZERO;
   private Cancellable keyWatch = () -> {};
   private long snapshotTicket = SnapshotService.NO_TICKET;
@@ -159,6 +167,28 @@ public final class HttpExchange {
               .formatted(key.length(), IDEMPOTENCY_KEY_LENGTH_LIMIT));
     }
     return principal.name() + ':' + key;
+  }
+
+  /** Decodes {@link #MESSAGE_HEADER}, and refuses one that the cluster cannot store. */
+  void readCommitMessage(Routes routes) {
+    String header = request.getHeader(MESSAGE_HEADER);
+    if (header != null) {
+      // The header has one character for each byte.
+      byte[] bytes =
+          PERCENT_ESCAPE
+              .matcher(header)
+              .replaceAll(escape ->
+                  Matcher.quoteReplacement(
+                      Character.toString(Integer.parseInt(escape.group(1), 16))))
+              .getBytes(StandardCharsets.ISO_8859_1);
+      commitMessage = Parameters.decodeUtf8(bytes, 0, bytes.length);
+      Attribution.checkMessage(commitMessage, routes.getClusterVersion());
+    }
+  }
+
+  /** Returns the message for the request's commit, or an empty string. */
+  public String getCommitMessage() {
+    return commitMessage;
   }
 
   public Principal getPrincipal() {
@@ -359,11 +389,12 @@ public final class HttpExchange {
 
   /**
    * Makes {@code deadline} bound the reads of the request and the writes of the response, and gives
-   * it the request's authorization.
+   * it the request's authorization and commit message.
    */
   public void setDeadline(Deadline deadline) {
     this.deadline = deadline;
     deadline.setAuthorization(authorization);
+    deadline.setCommitMessage(commitMessage);
     requestBody.setDeadline(deadline);
     responseBody.setDeadline(deadline);
   }

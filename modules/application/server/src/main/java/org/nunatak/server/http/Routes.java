@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -46,6 +47,7 @@ public final class Routes {
                   .formatted(path, String.join(" ", routesByPath.keySet())));
   private @Nullable GrantAuthorizer grantAuthorizer;
   private Predicate<String> requestLookup = _ -> false;
+  private IntSupplier clusterVersionSource = () -> 0;
   private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
   private LongSupplier expiredKeySource = () -> NO_POSITION;
   private BiFunction<String, Long, Cancellable> keyWatcher = (_, _) -> () -> {};
@@ -96,6 +98,14 @@ public final class Routes {
 
   boolean hasRequestDigest(long digest) {
     return requestDigestLookup.test(digest);
+  }
+
+  public void setClusterVersionSource(IntSupplier source) {
+    clusterVersionSource = source;
+  }
+
+  int getClusterVersion() {
+    return clusterVersionSource.getAsInt();
   }
 
   /** Sets the source of {@link HttpExchange#getSnapshotTicket}, which must not block. */

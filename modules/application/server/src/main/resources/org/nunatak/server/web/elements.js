@@ -30,6 +30,11 @@ export async function sendRequest(path, options) {
   return response;
 }
 
+/** Returns the request header that gives a commit its message. */
+export function createMessageHeader(message) {
+  return message.trim() ? { "Nunatak-Message": encodeURIComponent(message.trim().toWellFormed()) } : {};
+}
+
 /** Returns the JSON response to a GET request. Empty and undefined `parameters` are omitted. */
 export async function fetchJson(path, parameters = {}, signal = undefined) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));

@@ -98,6 +98,7 @@ function showHistory({ resource, signal }) {
         createElement("a", { href: createResourceAddress(resource, commit.timestamp), title: "Show the resource after this commit" }, commit.timestamp),
       Time: ({ commit }) => commit.time ?? "",
       User: ({ commit }) => commit.user ?? "",
+      Message: ({ commit }) => commit.message ?? "",
       Change: ({ isAdded }) => (isAdded ? "Added" : "Removed"),
       Predicate: ({ predicate }) => createCell(predicate),
       Object: ({ object }) => createCell(object),

@@ -1,5 +1,5 @@
 // Sends the editor's updates, so that each commits once for each time that the user means to run it.
-import { sendRequest } from "./elements.js";
+import { createMessageHeader, sendRequest } from "./elements.js";
 import { createPendingUpdate, findEarlierUpdate, mayHaveExpired, removePendingUpdate, saveFinishedUpdate, savePendingUpdate } from "./pending-updates.js";
 import { describeShapeViolation } from "./shape-report.js";
 import { isStorageDiscarded } from "./storage.js";
@@ -16,6 +16,7 @@ const CHANGED_RETRY_OUTCOME = "The node has already processed this update with o
 
 /** The keys of the commits that this page has reported. Running one of those again is deliberate. */
 const reportedKeys = new Set();
+const messageField = document.querySelector("#commit-message");
 let lastSentKey;
 let runningCount = 0;
 
@@ -71,12 +72,14 @@ export async function sendUpdate(body, signal, unknownUpdate) {
   runningCount++;
   try {
     const snapshotBeforeRetry = isRetry && (await fetchSnapshot(signal));
-    const headers = { "Idempotency-Key": update.idempotencyKey };
+    const message = messageField.value;
+    const headers = { "Idempotency-Key": update.idempotencyKey, ...createMessageHeader(message) };
     const response = await sendRequest("sparql", { method: "POST", headers, body, signal });
     const snapshot = response.headers.get("Nunatak-Snapshot");
     if (!snapshot) throw new Error("The response is incomplete.");
     saveFinishedUpdate(update, `This update was committed at snapshot ${snapshot}.`);
     reportedKeys.add(update.idempotencyKey);
+    if (messageField.value === message) messageField.value = "";
     return { status: `Update committed at snapshot ${snapshot}${isRetry ? describeRetry(update, snapshot, snapshotBeforeRetry) : "."}` };
   } catch (error) {
     // Even a 503 may answer the browser's repetition of a request that has committed.

@@ -80,7 +80,8 @@ public interface BulkCommits {
       @Nullable Function<LogRecord.Publish, ShapeChecker> shapeCheckers,
       boolean isReported,
       boolean isRebasable,
-      Authorization authorization) {
+      Authorization authorization,
+      String message) {
     /** Creates a publication that is refused while any shapes are bound. */
     public Publication(
         List<Receipt> receipts,
@@ -99,7 +100,8 @@ public interface BulkCommits {
           null,
           false,
           false,
-          Authorization.IRREVOCABLE);
+          Authorization.IRREVOCABLE,
+          "");
     }
 
     public Publication withShapeCheckers(Function<LogRecord.Publish, ShapeChecker> checkers) {
@@ -113,7 +115,8 @@ public interface BulkCommits {
           checkers,
           isReported,
           isRebasable,
-          authorization);
+          authorization,
+          message);
     }
 
     public Publication withAuthorization(Authorization newAuthorization) {
@@ -127,7 +130,23 @@ public interface BulkCommits {
           shapeCheckers,
           isReported,
           isRebasable,
-          newAuthorization);
+          newAuthorization,
+          message);
+    }
+
+    public Publication withMessage(String newMessage) {
+      return new Publication(
+          receipts,
+          addScope,
+          check,
+          reads,
+          key,
+          user,
+          shapeCheckers,
+          isReported,
+          isRebasable,
+          authorization,
+          newMessage);
     }
 
     public Publication markReported() {
@@ -141,7 +160,8 @@ public interface BulkCommits {
           shapeCheckers,
           true,
           isRebasable,
-          authorization);
+          authorization,
+          message);
     }
 
     public Publication withRebase(boolean isAllowed) {
@@ -155,7 +175,8 @@ public interface BulkCommits {
           shapeCheckers,
           isReported,
           isAllowed,
-          authorization);
+          authorization,
+          message);
     }
 
     /**

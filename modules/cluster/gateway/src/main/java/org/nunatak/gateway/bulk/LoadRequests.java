@@ -176,6 +176,7 @@ final class LoadRequests {
       LogRecord.Publish record, BulkCommits.Publication publication) {
     Deadline deadline = context.startDeadline(PUBLISH_TIMEOUT);
     deadline.setAuthorization(publication.authorization());
+    deadline.setCommitMessage(publication.message());
     PublicationSource source = new PublicationSource(record, publication);
     return committer
         .startAttempt(record.id(), publication.key(), publication.user(), deadline)

@@ -122,7 +122,8 @@ public final class CommitAttempt {
                 reservationId,
                 Submission.ANY_TERM,
                 shapeCheck,
-                unconfirmedRevision),
+                unconfirmedRevision,
+                getDeadline().getCommitMessage()),
             submissions);
   }
 

@@ -62,7 +62,10 @@ final class CommitValidator {
       }
     }
     long position =
-        context.appender().append(submission.record(), submission.binding(), submission.user());
+        context
+            .appender()
+            .append(
+                submission.record(), submission.binding(), submission.user(), submission.message());
 
     WriteSet writes = WriteSet.of(submission);
     if (submission.record() instanceof LogRecord.Publish) {

@@ -209,7 +209,8 @@ public final class HistoryServer {
     for (ClockCorrection correction : corrections) {
       epochMillis = correction.correctTime(position, epochMillis);
     }
-    return new HistoryEntry(position, new Attribution(epochMillis, recorded.user()));
+    return new HistoryEntry(
+        position, new Attribution(epochMillis, recorded.user(), recorded.message()));
   }
 
   private RecordPage readRecords(long afterPosition, long throughPosition) {

@@ -69,11 +69,12 @@ public final class LogAppender {
 
   /** Appends {@code record}, which no user has submitted, and returns its position. */
   public long append(LogRecord record) {
-    return append(record, null, Attribution.NO_USER);
+    return append(record, null, Attribution.NO_USER, "");
   }
 
   /** Appends {@code record} and returns its position. */
-  public long append(LogRecord record, @Nullable RequestBinding binding, String user) {
+  public long append(
+      LogRecord record, @Nullable RequestBinding binding, String user, String message) {
     // A checkpoint may release the previous record of the clock. The founding one comes first.
     if (record instanceof LogRecord.Checkpoint && !state.getNodes().isEmpty()) {
       appendClockState();
@@ -100,7 +101,7 @@ public final class LogAppender {
               LogRecord.Checkpoint _,
               LogRecord.SetClock _ ->
               new LogPayload.AttributedRecord(
-                  record, binding, new Attribution(clock.getLastRecordMillis(), user));
+                  record, binding, new Attribution(clock.getLastRecordMillis(), user, message));
           case LogRecord.Outcome outcome when binding != null ->
               new LogPayload.BoundOutcome(outcome, binding);
           default -> record;

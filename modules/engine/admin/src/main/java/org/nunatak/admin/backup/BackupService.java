@@ -123,7 +123,7 @@ public final class BackupService implements AutoCloseable {
     var _ = chain.readManifest(number);
     return graphs == null
         ? new JobRequest.Restore(location, number, null)
-        : new JobRequest.RestoreGraphs(location, number, graphs);
+        : new JobRequest.RestoreGraphs(location, number, graphs, "");
   }
 
   /** Plans a restore from the archive, to its end if {@code timestamp} is empty. */
@@ -325,6 +325,7 @@ public final class BackupService implements AutoCloseable {
                 request.location(), BackupChain.getManifestName(request.backupNumber())));
     Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
     Deadline deadline = Deadline.createUnlimited();
+    deadline.setCommitMessage(request.message());
     try (GraphRestorer restorer =
         new GraphRestorer(admin, bulkWriters, request.graphs(), deadline)) {
       BulkWriter writer = restorer.getWriter();

@@ -273,7 +273,8 @@ public final class LoadJobs {
         null,
         task.membership().count() == 1 ? null : task.membership(),
         null,
-        PART_BYTE_COUNT);
+        PART_BYTE_COUNT,
+        request.message());
   }
 
   private void abortIfAbandoned(ShardTask task, BulkLoad load) {

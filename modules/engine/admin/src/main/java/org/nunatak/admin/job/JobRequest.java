@@ -49,8 +49,13 @@ public sealed interface JobRequest {
 
   /** Replaces graphs by their contents in a backup. */
   @Tag(0xB106)
-  record RestoreGraphs(String location, int backupNumber, GraphSelection graphs)
-      implements JobRequest {}
+  record RestoreGraphs(
+      String location, int backupNumber, GraphSelection graphs, @Since(6) String message)
+      implements JobRequest {
+    public RestoreGraphs withMessage(String newMessage) {
+      return new RestoreGraphs(location, backupNumber, graphs, newMessage);
+    }
+  }
 
   /**
    * Loads the RDF files at or below {@code location} in one commit. The other components are those
@@ -64,7 +69,8 @@ public sealed interface JobRequest {
       @Nullable String graphIri,
       @Nullable String baseIri,
       boolean replacesGraph,
-      boolean replacesNamedGraphs)
+      boolean replacesNamedGraphs,
+      String message)
       implements JobRequest {
     public Load {
       RdfSource.checkAbsolute("graph", graphIri);

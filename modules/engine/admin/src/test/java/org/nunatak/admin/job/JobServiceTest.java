@@ -26,7 +26,7 @@ class JobServiceTest {
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
   private static final JobRequest GRAPH_RESTORE =
-      new JobRequest.RestoreGraphs("/main", 1, new GraphSelection(true, List.of()));
+      new JobRequest.RestoreGraphs("/main", 1, new GraphSelection(true, List.of()), "");
 
   @TempDir Path directory;
 

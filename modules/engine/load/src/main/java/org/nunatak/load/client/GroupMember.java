@@ -41,6 +41,7 @@ final class GroupMember implements AutoCloseable {
   private final CompletableFuture<StagingDecision> decision = new CompletableFuture<>();
 
   private final Membership membership;
+  private final String message;
   private final long processId = ThreadLocalRandom.current().nextLong();
   private int sequenceNumber;
   private boolean hasSeenAllMembers;
@@ -62,10 +63,14 @@ final class GroupMember implements AutoCloseable {
 
   /** Prefers earlier {@code nodes}. */
   GroupMember(
-      List<LoadConnection> nodes, Membership membership, Consumer<StoreException> failureListener) {
+      List<LoadConnection> nodes,
+      Membership membership,
+      String message,
+      Consumer<StoreException> failureListener) {
     this.nodes = nodes;
     this.failureListener = failureListener;
     this.membership = membership;
+    this.message = message;
     reportState();
   }
 
@@ -178,7 +183,8 @@ final class GroupMember implements AutoCloseable {
             load,
             abortReason == null ? stagedData : null,
             abortReason,
-            runSets);
+            runSets,
+            message);
     reporter =
         Thread.ofPlatform().name("load-group").daemon().start(() -> reportUntilReplaced(newState));
   }

@@ -170,6 +170,7 @@ final class LoadAttempt implements AutoCloseable {
             preferredNodes,
             Objects.requireNonNullElseGet(
                 options.membership(), () -> new Membership(UUID.randomUUID().toString(), 0, 1)),
+            options.message(),
             sessions::cancel);
   }
 

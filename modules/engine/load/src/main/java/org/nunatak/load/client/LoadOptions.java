@@ -22,6 +22,7 @@ import org.nunatak.load.protocol.LoadMethods.Membership;
  * @param membership this loader's share of a load by several processes, or null
  * @param spoolDirectory where input that can be read only once is kept for resending, or null
  * @param partByteCount the size at which input is cut
+ * @param message that of the commit, or empty
  */
 public record LoadOptions(
     @Nullable RdfFormat format,
@@ -33,12 +34,39 @@ public record LoadOptions(
     @Nullable OutputStream invalidLineOutput,
     @Nullable Membership membership,
     @Nullable Path spoolDirectory,
-    int partByteCount) {
+    int partByteCount,
+    String message) {
   public static final int DEFAULT_PART_BYTE_COUNT = 4 << 20;
 
   public LoadOptions {
     RdfSource.checkAbsolute("graph", graphIri);
     RdfSource.checkAbsolute("base", baseIri);
+  }
+
+  /** Creates the options of a load without a commit message. */
+  public LoadOptions(
+      @Nullable RdfFormat format,
+      @Nullable String graphIri,
+      @Nullable String baseIri,
+      List<JsonLdContext> contexts,
+      boolean replacesGraph,
+      boolean replacesNamedGraphs,
+      @Nullable OutputStream invalidLineOutput,
+      @Nullable Membership membership,
+      @Nullable Path spoolDirectory,
+      int partByteCount) {
+    this(
+        format,
+        graphIri,
+        baseIri,
+        contexts,
+        replacesGraph,
+        replacesNamedGraphs,
+        invalidLineOutput,
+        membership,
+        spoolDirectory,
+        partByteCount,
+        "");
   }
 
   boolean isReplacement() {

@@ -159,10 +159,7 @@ final class LineParser {
       throw createMismatch(data, index, "an IRI as the predicate");
     }
     index = scanner.findToken(data, scanner.readIri(data, index));
-    index =
-        data[index] == '"'
-            ? scanner.readLiteral(data, index)
-            : readResource(data, index, "an IRI, a blank node or a literal as the object");
+    index = data[index] == '"' ? scanner.readLiteral(data, index) : readOtherObject(data, index);
     index = scanner.findToken(data, index);
     if (data[index] != '.' && source.format() == RdfFormat.NQUADS) {
       index = scanner.findToken(data, readResource(data, index, "'.' or a graph name"));
@@ -175,6 +172,12 @@ final class LineParser {
           data, index, mayBeQuad ? "'.' (a graph name needs the format N-Quads)" : "'.'");
     }
     return index + 1;
+  }
+
+  private int readOtherObject(byte[] data, int index) throws LineSyntaxException {
+    return data[index] != '<' && scanner.isBareLiteralStart(data, index)
+        ? scanner.readBareLiteral(data, index)
+        : readResource(data, index, "an IRI, a blank node or a literal as the object");
   }
 
   private int readResource(byte[] data, int index, String expected) throws LineSyntaxException {

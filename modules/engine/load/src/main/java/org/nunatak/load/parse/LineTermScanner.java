@@ -8,6 +8,10 @@ import static org.nunatak.load.parse.TextScanner.matchEqual;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.riot.system.RiotChars;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
@@ -27,6 +31,13 @@ final class LineTermScanner {
   private static final String ESCAPE_LETTERS = "tbnrf\"'\\";
   private static final String ESCAPE_VALUES = "\t\b\n\r\f\"'\\";
 
+  private static final List<String> BARE_TYPE_NAMES =
+      List.of("double", "decimal", "integer", "boolean");
+  private static final Pattern BARE_LITERAL =
+      Pattern.compile(
+          "[+-]?(?:(?<double>(?:\\d++\\.?\\d*+|\\.\\d++)[eE][+-]?\\d++)|(?<decimal>\\d*+\\.\\d++)|(?<integer>\\d++))"
+              + "|(?<boolean>true|false)");
+
   /** No release has stored a longer term. */
   private static final int MAX_STORED_TERM_BYTES = 256 << 20;
 
@@ -34,7 +45,7 @@ final class LineTermScanner {
   private final TermBatchBuilder datatype = new TermBatchBuilder();
   private final byte[] blankNodePrefix;
   private @Nullable LineWindow window;
-  private boolean preservesLabels;
+  private boolean isPatch;
   private StoredTermReference.@Nullable Finder storedTermFinder;
 
   /** Has the start of the current term of {@link #terms}, once that exceeds the limit. */
@@ -45,9 +56,9 @@ final class LineTermScanner {
     blankNodePrefix = blankNodeScope.getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Stops hashing long blank node labels, and accepts the form {@code <_:label>} of RDF Patch. */
-  void preserveLabels() {
-    preservesLabels = true;
+  /** Stops hashing long blank node labels, and accepts {@code <_:label>} and bare literals. */
+  void acceptPatchSyntax() {
+    isPatch = true;
   }
 
   /** Accepts an IRI or a literal above the limit if {@code finder} has it. */
@@ -115,14 +126,60 @@ final class LineTermScanner {
   }
 
   int readIriOrBracketedBlankNode(byte[] data, int start) throws LineSyntaxException {
-    if (!preservesLabels || data[start + 1] != '_') {
+    if (!isPatch || data[start + 1] != '_') {
       return readIri(data, start);
     }
-    int end = readBlankNode(data, start + 1);
-    if (data[end] != '>') {
-      throw createMismatch(data, end, "'>' at the end of the blank node");
+    if (data[start + 2] != ':') {
+      throw createMismatch(data, start + 2, "':' after '_'");
     }
+    int labelStart = start + 3;
+    int end = labelStart;
+    while ((data[end] < 0 || data[end] > ' ') && data[end] != '<' && data[end] != '>') {
+      end = data[end] < 0 ? skipSequence(data, end) : end + 1;
+    }
+    if (data[end] != '>' || end == labelStart) {
+      throw createMismatch(
+          data, end, end == labelStart ? "a blank node label" : "'>' at the end of the blank node");
+    }
+    if (findLabelEnd(data, labelStart) == end) {
+      return readBlankNode(data, start + 1) + 1;
+    }
+    // An export must write the label in N-Quads.
+    byte[] label =
+        ("b" + LongLabels.hashLabel(data, labelStart, end)).getBytes(StandardCharsets.UTF_8);
+    terms.appendByte(TermBytes.BLANK).appendBytes(label, 0, label.length).finishTerm();
     return end + 1;
+  }
+
+  boolean isNumberStart(byte[] data, int index) {
+    return isDigit(data[index])
+        || data[index] == '+'
+        || data[index] == '-'
+        || (data[index] == '.' && isDigit(data[index + 1]));
+  }
+
+  boolean isBareLiteralStart(byte[] data, int index) {
+    return isPatch && (isNumberStart(data, index) || data[index] == 't' || data[index] == 'f');
+  }
+
+  /** Reads a number or a boolean in the syntax of Turtle. */
+  int readBareLiteral(byte[] data, int start) throws LineSyntaxException {
+    int limit = start;
+    while (isLetter(data[limit]) || data[limit] == '.' || isNumberStart(data, limit)) {
+      limit++;
+    }
+    Matcher literal =
+        BARE_LITERAL.matcher(new String(data, start, limit - start, StandardCharsets.US_ASCII));
+    if (!literal.lookingAt()) {
+      throw createMismatch(data, start, "a number or a boolean");
+    }
+    String typeName =
+        BARE_TYPE_NAMES.stream().filter(name -> literal.start(name) >= 0).findFirst().orElseThrow();
+    byte[] typeIri = (XSDDatatype.XSD + "#" + typeName).getBytes(StandardCharsets.US_ASCII);
+    int end = start + literal.end();
+    terms.appendByte(TermBytes.STRING).appendBytes(data, start, end);
+    checkSize(terms, terms.finishTypedLiteral(typeIri, 0, typeIri.length), start);
+    return end;
   }
 
   int readIri(byte[] data, int start) throws LineSyntaxException {
@@ -267,6 +324,25 @@ final class LineTermScanner {
       throw createMismatch(data, start + 1, "':' after '_'");
     }
     int labelStart = start + 2;
+    int end = findLabelEnd(data, labelStart);
+    if (end == labelStart) {
+      throw createMismatch(data, labelStart, "a blank node label");
+    }
+    terms.appendByte(TermBytes.BLANK).appendBytes(blankNodePrefix, 0, blankNodePrefix.length);
+    if (!isPatch && end - labelStart > LongLabels.MAX_LABEL_LENGTH) {
+      // A label above the limit may continue beyond the window.
+      checkByteCount(end - labelStart, start);
+      byte[] hash = LongLabels.hashLabel(data, labelStart, end).getBytes(StandardCharsets.UTF_8);
+      terms.appendBytes(hash, 0, hash.length);
+    } else {
+      terms.appendBytes(data, labelStart, end);
+    }
+    checkSize(terms, terms.finishTerm(), start);
+    return end;
+  }
+
+  /** Returns the end of the longest label of N-Quads at {@code labelStart}, which may be empty. */
+  private static int findLabelEnd(byte[] data, int labelStart) throws LineSyntaxException {
     int end = labelStart;
     for (int index = labelStart; ; ) {
       int next = data[index] < 0 ? skipSequence(data, index) : index + 1;
@@ -278,23 +354,11 @@ final class LineTermScanner {
           ? RiotChars.isPNChars_U_N(character)
           : RiotChars.isPNChars(character)) {
         end = next;
-      } else if (index == labelStart) {
-        throw createMismatch(data, index, "a blank node label");
-      } else if (character != '.') {
+      } else if (index == labelStart || character != '.') {
         break;
       }
       index = next;
     }
-    terms.appendByte(TermBytes.BLANK).appendBytes(blankNodePrefix, 0, blankNodePrefix.length);
-    if (!preservesLabels && end - labelStart > LongLabels.MAX_LABEL_LENGTH) {
-      // A label above the limit may continue beyond the window.
-      checkByteCount(end - labelStart, start);
-      byte[] hash = LongLabels.hashLabel(data, labelStart, end).getBytes(StandardCharsets.UTF_8);
-      terms.appendBytes(hash, 0, hash.length);
-    } else {
-      terms.appendBytes(data, labelStart, end);
-    }
-    checkSize(terms, terms.finishTerm(), start);
     return end;
   }
 

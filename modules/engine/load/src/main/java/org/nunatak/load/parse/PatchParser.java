@@ -8,12 +8,13 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 
 /**
- * Parses RDF Patch with one row per line and the terms of N-Quads. Blank nodes keep their labels.
- * Errors are as in {@link RdfParser}.
+ * Parses RDF Patch with one row per line. Terms are those of N-Quads, and Turtle's bare numbers and
+ * booleans. Blank nodes keep their labels. Errors are as in {@link RdfParser}.
  */
 public final class PatchParser {
   public static final String MEDIA_TYPE = "application/rdf-patch";
@@ -47,7 +48,7 @@ public final class PatchParser {
             account::reserveBatch);
     lineParser = new LineParser(source, batcher, null);
     scanner = lineParser.getScanner();
-    scanner.preserveLabels();
+    scanner.acceptPatchSyntax();
     lineParser.setRowParser(this::parseRow);
   }
 
@@ -81,23 +82,43 @@ public final class PatchParser {
               start, "the TX of line %d has no matching TC".formatted(transactionLineNumber));
         }
         transactionLineNumber = lineParser.getLineNumber();
+        // Many short transactions would otherwise keep one open at the end of every chunk.
+        batcher.flushIfFull();
+        batcher.retainTerms(batcher.getTerms().getCount());
       }
-      case "TC" -> {
+      case "TC", "TA" -> {
         if (transactionLineNumber == 0) {
-          throw new LineSyntaxException(start, "TC has no matching TX");
+          throw new LineSyntaxException(start, code + " has no matching TX");
+        }
+        if (code.equals("TA")) {
+          discardTransaction(start);
         }
         transactionLineNumber = 0;
+        batcher.retainTerms(-1);
       }
-      case "TA" -> throw new LineSyntaxException(start, "TA aborts the whole request");
+      case "Z" -> {} // Separates the segments of a transaction.
+
       case "H" -> index = skipArguments(data, index, 2, 2);
       case "PA" -> index = skipArguments(data, index, 2, 3);
       case "PD" -> index = skipArguments(data, index, 1, 2);
-      default -> throw new LineSyntaxException(start, "expected A, D, TX, TC, H, PA or PD");
+      default -> throw new LineSyntaxException(start, "expected A, D, TX, TC, TA, H, PA, PD or Z");
     }
     if (data[index] != '.') {
       throw createMismatch(data, index, "'.'");
     }
     return index + 1;
+  }
+
+  private void discardTransaction(int start) throws LineSyntaxException {
+    if (!batcher.discardRetainedTerms()) {
+      throw new LineSyntaxException(
+          start,
+          "TA aborts a transaction with more than 1 MiB of terms; remove its rows from line %d on"
+              .formatted(transactionLineNumber));
+    }
+    addFlags
+        .subList(batcher.getTerms().getCount() / IndexOrder.COLUMN_COUNT, addFlags.size())
+        .clear();
   }
 
   /** Checks and discards {@code minCount} to {@code maxCount} names or terms. */
@@ -111,6 +132,8 @@ public final class PatchParser {
         index = scanner.readIriOrBracketedBlankNode(data, index);
       } else if (data[index] == '"') {
         index = scanner.readLiteral(data, index);
+      } else if (scanner.isNumberStart(data, index)) {
+        index = scanner.readBareLiteral(data, index);
       } else if (isNameByte(data[index])) {
         index = skipName(data, index);
       } else {

@@ -12,6 +12,7 @@ final class QuadBatcher {
   private final TermBatchBuilder terms = new TermBatchBuilder(1024, 32 << 10);
   private final Consumer<TermBatch> consumer;
   private final LongPredicate sizeListener;
+  private int retainedTermIndex = -1;
 
   /**
    * {@code sizeListener} receives the size of a growing batch, up to the size of a full one, and
@@ -26,9 +27,27 @@ final class QuadBatcher {
     return terms;
   }
 
+  /**
+   * Keeps the terms from {@code termIndex} on in the current batch, until they alone fill one. A
+   * negative index keeps none.
+   */
+  void retainTerms(int termIndex) {
+    retainedTermIndex = termIndex;
+  }
+
+  /** Removes the terms of {@link #retainTerms}, or returns false if they have been passed on. */
+  boolean discardRetainedTerms() {
+    if (retainedTermIndex >= 0) {
+      terms.truncate(retainedTermIndex);
+    }
+    return retainedTermIndex >= 0;
+  }
+
   void flushIfFull() {
     boolean endsEarly = sizeListener.test(Math.min(terms.getSizeInBytes(), BATCH_BYTES));
-    if (endsEarly || terms.getSizeInBytes() >= BATCH_BYTES) {
+    if (retainedTermIndex >= 0
+        ? terms.getSizeInBytes() - terms.getStart(retainedTermIndex) >= BATCH_BYTES
+        : endsEarly || terms.getSizeInBytes() >= BATCH_BYTES) {
       flush();
     }
   }
@@ -42,5 +61,6 @@ final class QuadBatcher {
   void flushEvenIfEmpty() {
     consumer.accept(terms.buildView());
     terms.clear();
+    retainedTermIndex = -1;
   }
 }

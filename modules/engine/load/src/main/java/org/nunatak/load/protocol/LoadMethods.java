@@ -270,6 +270,7 @@ public final class LoadMethods {
    * @param failure present if the loader has failed, which aborts the load
    * @param runSets present while the loader waits for a {@link StagingDecision}; they hold its
    *     whole input
+   * @param message the commit gets that of the first shard that has one
    */
   public record MemberState(
       Membership membership,
@@ -281,7 +282,8 @@ public final class LoadMethods {
       @Nullable GroupLoad load,
       @Nullable List<StagedData> stagedData,
       @Nullable String failure,
-      @Since(6) @Nullable List<RunSetAddress> runSets) {}
+      @Since(6) @Nullable List<RunSetAddress> runSets,
+      @Since(6) String message) {}
 
   /**
    * The progress of a group.

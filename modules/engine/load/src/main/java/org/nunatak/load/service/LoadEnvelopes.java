@@ -143,7 +143,8 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher, Supplier<Timeline> timeli
                 .map(data -> unsealStagedData(data, requireNonNull(state.load())))
                 .toList(),
         state.failure(),
-        state.runSets());
+        state.runSets(),
+        state.message());
   }
 
   /** With keys of its own choice, a user could choose where ranges are split. */

@@ -287,7 +287,8 @@ final class LoadGroup {
               state.load(),
               state.stagedData(),
               null,
-              state.runSets()));
+              state.runSets(),
+              state.message()));
     }
     if (state.samples() != null && sampledMembers.add(shard)) {
       sampler.addSamples(state.samples().samples());
@@ -500,9 +501,18 @@ final class LoadGroup {
                         && check.isReplacement()
                         && checks.stream()
                             .allMatch(other -> other.baseSnapshot() == check.baseSnapshot()))
-                .withAuthorization(authorization),
+                .withAuthorization(authorization)
+                .withMessage(findMessage()),
             readableGraphs,
             VALIDATION_TIMEOUT);
+  }
+
+  private String findMessage() {
+    return statesByShard.values().stream()
+        .map(MemberState::message)
+        .filter(message -> !message.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   private void startAbort(StoreException cause) {

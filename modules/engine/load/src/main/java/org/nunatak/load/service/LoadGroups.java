@@ -11,6 +11,7 @@ import org.nunatak.gateway.Gateway;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.MemberState;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.RetryPolicy;
@@ -75,6 +76,8 @@ final class LoadGroups implements AutoCloseable {
 
   /** Passes {@code state} to its group, and returns the group's state. Blocks. */
   GroupState synchronize(MemberState state, LoadUser user) {
+    Attribution.checkMessage(
+        state.message(), gateway.getTransport().getClusterVersion().getActiveVersion());
     if (state.load() != null) {
       signer.checkLoad(state.load(), user);
     }

@@ -204,7 +204,8 @@ public final class BulkWriter implements AutoCloseable {
                 commit,
                 new BulkCommits.Publication(
                         rows.receipts(), rows.addScope(), rows.check(), reads, idempotencyKey, user)
-                    .withAuthorization(deadline.getAuthorization()),
+                    .withAuthorization(deadline.getAuthorization())
+                    .withMessage(deadline.getCommitMessage()),
                 readableGraphs,
                 deadline.getRemaining()),
         deadline.createDetached());

@@ -20,7 +20,7 @@ final class GroupMemberTest {
   void aLateResponseDoesNotReviveAClosedMember() throws InterruptedException {
     HeldConnection connection = new HeldConnection();
     GroupMember member =
-        new GroupMember(List.of(connection), new Membership("night", 1, 2), _ -> {});
+        new GroupMember(List.of(connection), new Membership("night", 1, 2), "", _ -> {});
     CompletableFuture<GroupState> response = connection.responses.take();
 
     member.close();

@@ -459,7 +459,10 @@ class LoadFaultTest {
         startLoader(getFollowerIndex(0), new Membership("night", 0, 2), false, openText(""));
     GroupMember dying =
         new GroupMember(
-            List.of(cluster.connect(getFollowerIndex(1))), new Membership("night", 1, 2), _ -> {});
+            List.of(cluster.connect(getFollowerIndex(1))),
+            new Membership("night", 1, 2),
+            "",
+            _ -> {});
     allJoined.await();
     dying.close();
     cluster.stopNode(leaderIndex);

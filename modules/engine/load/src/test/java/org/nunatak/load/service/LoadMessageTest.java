@@ -133,7 +133,7 @@ class LoadMessageTest {
   private static GroupLoad beginLoad(String user, String name) throws IOException {
     MemberState state =
         new MemberState(
-            new Membership(name, 0, 1), 1, 1, false, null, NO_SAMPLES, null, null, null, null);
+            new Membership(name, 0, 1), 1, 1, false, null, NO_SAMPLES, null, null, null, null, "");
     while (true) {
       GroupState group = call(user, LoadMethods.SYNCHRONIZE, state);
       assertThat(group.failure()).isNull();
@@ -147,7 +147,17 @@ class LoadMessageTest {
       throws IOException {
     MemberState state =
         new MemberState(
-            new Membership(name, 0, 1), 1, 2, false, null, null, load, List.of(data), null, null);
+            new Membership(name, 0, 1),
+            1,
+            2,
+            false,
+            null,
+            null,
+            load,
+            List.of(data),
+            null,
+            null,
+            "");
     while (true) {
       GroupState group = call(user, LoadMethods.SYNCHRONIZE, state);
       if (group.timestamp() != 0 || group.failure() != null) {
