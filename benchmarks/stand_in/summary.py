@@ -29,6 +29,10 @@ SECTIONS = [
     "Read rounds per query",
     "Read calls per query",
     "Commit phase, mean ms",
+    "Call, mean ms",
+    "Its handler, mean ms",
+    "Calls over 20 ms, %",
+    "Handlers over 20 ms, %",
     "Elections",
     "Machines",
     "Calls/s",
@@ -37,6 +41,7 @@ SECTIONS = [
     "Threads waiting for a core",
 ]
 MINIMUM_SHARE = 0.02
+TIMED_METHOD_COUNT = 7
 
 
 def summarize_requests(step: Step, name: str, section: str) -> Column:
@@ -231,6 +236,24 @@ def summarize_metrics(step: Step) -> Column:
         if phase_rates[phase]:
             column["Commit phase, mean ms", phase] = 1000 * seconds / phase_rates[phase]
     add_shares(column, "Request MB/s", select_metric(rates, "rpc_request_bytes_total"), 1e6)
+    return column | summarize_calls(rates)
+
+
+def summarize_calls(rates: dict[str, float]) -> Column:
+    """Covers the methods with the most calls."""
+    column: Column = {}
+    call_rates = select_metric(rates, "rpc_call_seconds_count")
+    methods = sorted(call_rates, key=lambda method: -call_rates[method])[:TIMED_METHOD_COUNT]
+    for section, side, suffix, factor in [
+        ("Call, mean ms", "call", "seconds_sum", 1000),
+        ("Its handler, mean ms", "handler", "seconds_sum", 1000),
+        ("Calls over 20 ms, %", "call", "slow_total", 100),
+        ("Handlers over 20 ms, %", "handler", "slow_total", 100),
+    ]:
+        counts = select_metric(rates, f"rpc_{side}_seconds_count")
+        values = select_metric(rates, f"rpc_{side}_{suffix}")
+        for method in methods:
+            column[section, method] = divide(factor * values[method], counts[method])
     return column
 
 

@@ -36,10 +36,16 @@ public final class Dispatcher {
   private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private final DuplicateCallFilter duplicates = new DuplicateCallFilter();
   private final ClusterVersion version;
+  private final TrafficCounters counters;
   private volatile long clusterId;
   private volatile long nodeId;
 
   public Dispatcher(ProgramVersion program) {
+    this(program, TrafficCounters.createUnpublished());
+  }
+
+  Dispatcher(ProgramVersion program, TrafficCounters counters) {
+    this.counters = counters;
     version = new ClusterVersion(program);
   }
 
@@ -159,12 +165,16 @@ public final class Dispatcher {
     if (responder == null) {
       invokeHandler(registration, request, response -> {}, failure -> {});
     } else {
+      long arrivalNanos = System.nanoTime();
       invokeHandler(
           registration,
           request,
-          response ->
-              responder.sendResponse(
-                  method.responseCodec().encodeChunks(response, version.getActiveVersion())),
+          response -> {
+            ByteChunks encoded =
+                method.responseCodec().encodeChunks(response, version.getActiveVersion());
+            counters.getCounters(method).handlers().addDuration(System.nanoTime() - arrivalNanos);
+            responder.sendResponse(encoded);
+          },
           responder::sendFailure);
     }
   }

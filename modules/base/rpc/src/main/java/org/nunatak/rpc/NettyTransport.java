@@ -64,7 +64,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static final int MIN_ADMITTED_BYTES = 1 << 20;
 
   private final InboundBudget inboundBudget;
-  private final Dispatcher dispatcher = new Dispatcher(ProgramVersion.CURRENT);
+  private final Dispatcher dispatcher;
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final ReturnPaths returnPaths = new ReturnPaths();
   private final TrafficCounters counters;
@@ -76,15 +76,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /** Starts listening. Throws {@link UncheckedIOException} if the address cannot be bound. */
   public NettyTransport(Options options) {
-    this(options, new TrafficCounters((_, _) -> {}));
+    this(options, TrafficCounters.createUnpublished());
   }
 
   /** Like the other form, and records the requests in {@code counters}. */
   public NettyTransport(Options options, TrafficCounters counters) {
     this.counters = counters;
+    dispatcher = new Dispatcher(ProgramVersion.CURRENT, counters);
     queueBudget = new QueueBudget(options.memory());
     inboundBudget = new InboundBudget(options.memory());
-    pendingCalls = new PendingCalls(threads.getGroup(TrafficClass.INTERACTIVE).next());
+    pendingCalls = new PendingCalls(threads.getGroup(TrafficClass.INTERACTIVE).next(), counters);
     try {
       sockets =
           new Sockets(

@@ -22,7 +22,8 @@ final class NetworkThreads implements AutoCloseable {
   private final Map<TrafficClass, EventLoopGroup> groups = new EnumMap<>(TrafficClass.class);
 
   NetworkThreads() {
-    int interactiveCount = Math.clamp((Runtime.getRuntime().availableProcessors() + 2) / 4, 1, 4);
+    // These also run short reads, which are about 40% of the CPU time of queries.
+    int interactiveCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
     for (TrafficClass trafficClass : TrafficClass.values()) {
       if (trafficClass.getCarrierClass() != trafficClass) {
         continue;

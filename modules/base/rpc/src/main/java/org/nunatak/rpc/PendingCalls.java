@@ -25,6 +25,7 @@ final class PendingCalls {
     final Peer peer;
     final CompletableFuture<R> result;
     final @Nullable Connection connection;
+    final long startNanos;
     final long deadlineNanos;
     volatile boolean isTransmitted;
 
@@ -33,7 +34,9 @@ final class PendingCalls {
         Peer peer,
         CompletableFuture<R> result,
         @Nullable Connection connection,
+        long startNanos,
         long deadlineNanos) {
+      this.startNanos = startNanos;
       this.method = method;
       this.peer = peer;
       this.result = result;
@@ -66,8 +69,10 @@ final class PendingCalls {
   private final AtomicLong nextSweepNanos = new AtomicLong(Long.MAX_VALUE);
   private final long originNanos = System.nanoTime();
   private final ScheduledExecutorService timer;
+  private final TrafficCounters counters;
 
-  PendingCalls(ScheduledExecutorService timer) {
+  PendingCalls(ScheduledExecutorService timer, TrafficCounters counters) {
+    this.counters = counters;
     this.timer = timer;
   }
 
@@ -79,9 +84,10 @@ final class PendingCalls {
       @Nullable Connection connection,
       Duration timeout) {
     long callId = lastCallId.incrementAndGet();
+    long startNanos = getElapsedNanos();
     long deadlineNanos =
-        getElapsedNanos() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
-    calls.put(callId, new Call<>(method, peer, result, connection, deadlineNanos));
+        startNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
+    calls.put(callId, new Call<>(method, peer, result, connection, startNanos, deadlineNanos));
     requestSweep(deadlineNanos);
     return callId;
   }
@@ -104,6 +110,7 @@ final class PendingCalls {
   void completeCall(MessageFrame frame) {
     Call<?> call = calls.remove(frame.callId());
     if (call != null) {
+      counters.getCounters(call.method).calls().addDuration(getElapsedNanos() - call.startNanos);
       call.complete(frame);
     }
   }

@@ -3,6 +3,7 @@ package org.nunatak.server.monitoring;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.rpc.TrafficCounters;
+import org.nunatak.rpc.TrafficCounters.Durations;
 import org.nunatak.sparql.QueryPhases;
 
 /** Publishes the requests between nodes, and what queries wait for. Thread-safe. */
@@ -54,7 +56,33 @@ public final class TrafficMetrics {
           .description("Payload of those requests")
           .tag("method", method)
           .register(registry);
+      registerDurations("nunatak.rpc.call", "Answered calls", method, counters.calls(), registry);
+      registerDurations(
+          "nunatak.rpc.handler",
+          "Handled calls of other nodes",
+          method,
+          counters.handlers(),
+          registry);
     });
+  }
+
+  private static void registerDurations(
+      String name, String description, String method, Durations durations, MeterRegistry registry) {
+    FunctionTimer.builder(
+            name,
+            durations,
+            value -> value.count().sum(),
+            value -> value.totalNanos().doubleValue(),
+            TimeUnit.NANOSECONDS)
+        .description(description)
+        .tag("method", method)
+        .register(registry);
+    FunctionCounter.builder(name + ".slow", durations.slowCount(), LongAdder::sum)
+        .description(
+            "%s that took over %d ms"
+                .formatted(description, TrafficCounters.SLOW_CALL_THRESHOLD.toMillis()))
+        .tag("method", method)
+        .register(registry);
   }
 
   public void recordQuery(RoundTrace trace) {
