@@ -28,6 +28,18 @@ def count_changes(changes: Changes) -> dict[str, int]:
     return {"added": counts[True], "retracted": counts[False]}
 
 
+def describe_changes(changes: Changes) -> dict[str, object]:
+    """Returns the JSON of the counts by graph."""
+    counts = Counter((quad[3].strip("<>") or "default", added) for quad, added in changes.items())
+    names = sorted({name for name, _ in counts})
+    names.sort(key=lambda name: -counts[name, True] - counts[name, False])
+    graphs = [
+        {"graph": name, "added": counts[name, True], "retracted": counts[name, False]}
+        for name in names
+    ]
+    return {**count_changes(changes), "graphCount": len(graphs), "graphs": graphs}
+
+
 class WriteChecker:
     def __init__(self, history: History) -> None:
         self._history = history
@@ -183,7 +195,7 @@ class WriteChecker:
                 return f"a write without changes has a timestamp before {floor}"
             if history.open_view(timestamp, write.operations).changes:
                 return "acknowledged, but not in the feed"
-        counts = count_changes(history.net_changes.get(timestamp, {}))
+        counts = describe_changes(history.net_changes.get(timestamp, {}))
         if attempt.status == 200 and json.loads(attempt.body) != counts:
             return f"expected the counts {counts}"
         return None

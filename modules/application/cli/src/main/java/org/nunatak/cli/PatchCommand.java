@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.nunatak.gateway.change.ChangeReport;
 import org.nunatak.load.parse.PatchParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +27,13 @@ final class PatchCommand implements Callable<Integer> {
       description = "Runs with the same key commit at most once (default: a random key).")
   private String idempotencyKey = UUID.randomUUID().toString();
 
+  @Option(
+      names = "--counts",
+      description = "Also prints how many statements it added and retracted.")
+  private boolean printsCounts;
+
+  @Mixin private DryRunOptions dryRun = new DryRunOptions();
+
   @Override
   public Integer call() throws IOException {
     try (InputStream input = PipedInput.openFile(file)) {
@@ -33,6 +41,14 @@ final class PatchCommand implements Callable<Integer> {
           message
               .addHeader(endpoint.createClient().createRequest("POST", "/patch"))
               .setHeader("Idempotency-Key", idempotencyKey);
+      if (dryRun.isDryRun()) {
+        dryRun.printDryRun(
+            request.setBody(PatchParser.MEDIA_TYPE, input::transferTo),
+            ChangeReport.class,
+            report -> report);
+        return 0;
+      }
+      request.addParameter("counts", printsCounts ? true : null);
       String report =
           WriteRequests.sendStreamedWrite(
               endGuard -> sendPatch(request, input, endGuard),
@@ -42,7 +58,7 @@ final class PatchCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static String sendPatch(NodeClient.Request request, InputStream input, Runnable endGuard)
+  private String sendPatch(NodeClient.Request request, InputStream input, Runnable endGuard)
       throws IOException {
     request.setBody(
         PatchParser.MEDIA_TYPE,
@@ -51,7 +67,7 @@ final class PatchCommand implements Callable<Integer> {
           endGuard.run();
         });
     try (NodeClient.Response response = request.send()) {
-      return "Committed at " + response.requireSnapshot();
+      return ChangeOutput.describeCommit(response, printsCounts, idempotencyKey);
     }
   }
 }

@@ -26,6 +26,8 @@ final class RevertCommand implements Callable<Integer> {
   @Option(names = "--all", description = "All graphs.")
   private boolean includesAllGraphs;
 
+  @Mixin private DryRunOptions dryRun = new DryRunOptions();
+
   @Override
   public Integer call() throws IOException {
     if (includesAllGraphs != graphs.isEmpty()) {
@@ -37,17 +39,22 @@ final class RevertCommand implements Callable<Integer> {
                 message.addHeader(endpoint.createClient().createRequest("POST", "/revert")))
             .addParameter("to", targetSnapshot)
             .addParameter("all", includesAllGraphs ? "true" : null);
+    if (dryRun.isDryRun()) {
+      dryRun.printDryRun(request, UndoReport.class, UndoReport::toChangeReport);
+      return 0;
+    }
     UndoReport report =
         WriteRequests.sendWrite(
             () -> request.sendForJson(UndoReport.class),
             "Check the data, or the output of the changes command, before you revert again.");
     System.out.printf(
         Locale.ROOT,
-        "Reverted to snapshot %s: added %,d and retracted %,d statements at snapshot %d%n",
+        "Reverted to snapshot %s: added %,d and retracted %,d statements at snapshot %d%s%n",
         targetSnapshot,
         report.addedCount(),
         report.retractedCount(),
-        report.timestamp());
+        report.timestamp(),
+        ChangeOutput.formatGraphs(report.toChangeReport()));
     return 0;
   }
 }

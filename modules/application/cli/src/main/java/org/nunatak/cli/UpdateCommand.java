@@ -3,8 +3,7 @@ package org.nunatak.cli;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import org.nunatak.server.http.Json;
-import org.nunatak.server.protocol.SparqlRoutes;
+import org.nunatak.gateway.change.ChangeReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,17 +26,14 @@ final class UpdateCommand implements Callable<Integer> {
       description = "Also prints how many statements it added and retracted.")
   private boolean printsCounts;
 
-  @Option(
-      names = "--dry-run",
-      description = "Prints how many statements it would add and retract, and commits nothing.")
-  private boolean isDryRun;
+  @Mixin private DryRunOptions dryRun = new DryRunOptions();
 
   @Override
   public Integer call() throws IOException {
     CommandOutcome.setSignalHandler(() -> CommandOutcome.Statement.NOT_APPLIED);
     NodeClient.Request request = options.createRequest("/update", "application/sparql-update");
-    if (isDryRun) {
-      System.out.println(readReport(request.addParameter("dry-run", true)));
+    if (dryRun.isDryRun()) {
+      dryRun.printDryRun(request, ChangeReport.class, report -> report);
       return 0;
     }
     message
@@ -52,18 +48,7 @@ final class UpdateCommand implements Callable<Integer> {
 
   private String readReport(NodeClient.Request request) throws IOException {
     try (NodeClient.Response response = request.send()) {
-      String timestamp = response.requireSnapshot();
-      String outcome = (isDryRun ? "Dry run at snapshot " : "Committed at ") + timestamp;
-      if (!isDryRun && !printsCounts) {
-        return outcome;
-      }
-      if (!isDryRun && response.getHeader("Content-Type") == null) {
-        return outcome + "; for the counts, repeat it with --idempotency-key " + idempotencyKey;
-      }
-      response.requireMediaType(NodeClient.JSON_MEDIA_TYPE);
-      SparqlRoutes.UpdateCounts counts =
-          Json.MAPPER.readValue(response.getBody(), SparqlRoutes.UpdateCounts.class);
-      return outcome + ": " + counts.added() + " added, " + counts.retracted() + " retracted";
+      return ChangeOutput.describeCommit(response, printsCounts, idempotencyKey);
     }
   }
 }

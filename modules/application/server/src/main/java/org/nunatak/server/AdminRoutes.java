@@ -5,6 +5,8 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminService;
 import org.nunatak.admin.ChangeFilter;
@@ -13,6 +15,8 @@ import org.nunatak.admin.GraphExporter;
 import org.nunatak.admin.GraphSelection;
 import org.nunatak.admin.UndoReport;
 import org.nunatak.admin.UndoService;
+import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.parse.PatchParser;
@@ -25,6 +29,7 @@ import org.nunatak.server.http.Parameters;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RunningRequests;
+import org.nunatak.server.protocol.ChangeResponses;
 import org.nunatak.server.protocol.SnapshotTimeResolver;
 import org.slf4j.spi.LoggingEventBuilder;
 
@@ -32,6 +37,7 @@ import org.slf4j.spi.LoggingEventBuilder;
 record AdminRoutes(
     AdminService service,
     UndoService undoService,
+    ChangeResponses changes,
     GraphExporter graphExporter,
     SnapshotTimeResolver timeResolver,
     TimelineService timelines,
@@ -78,13 +84,15 @@ record AdminRoutes(
         "to",
         "graph",
         "default",
-        "all");
+        "all",
+        ChangeResponses.DRY_RUN);
     routes.add(
         "POST",
         "/undo",
         Role.WRITE,
         createHandler("undo", BULK_OPERATION_BYTES, this::undoCommit),
-        "commit");
+        "commit",
+        ChangeResponses.DRY_RUN);
     routes.add(
         "GET",
         "/changes",
@@ -184,21 +192,25 @@ record AdminRoutes(
     }
     refuseIdempotencyKey(exchange);
     long targetSnapshot = exchange.getParameters().getRequiredLong("to");
-    UndoReport report =
-        undoService.revertToSnapshot(
-            findPosition(targetSnapshot, deadline),
-            graphs,
-            exchange.getPrincipal().name(),
-            exchange.getAccess(),
-            deadline);
-    startAuditEvent(exchange, "revert", report.timestamp())
-        .addKeyValue("to", targetSnapshot)
-        .addKeyValue("added", report.addedCount())
-        .addKeyValue("retracted", report.retractedCount())
-        .addKeyValue("graphs", formatGraphs(graphs))
-        .log();
-    exchange.setSnapshot(report.timestamp());
-    exchange.sendJson(report);
+    long position = findPosition(targetSnapshot, deadline);
+    answerUndo(
+        exchange,
+        deadline,
+        dryRun ->
+            undoService.revertToSnapshot(
+                position,
+                graphs,
+                exchange.getPrincipal().name(),
+                exchange.getAccess(),
+                dryRun,
+                deadline),
+        report ->
+            startAuditEvent(exchange, "revert", report.timestamp())
+                .addKeyValue("to", targetSnapshot)
+                .addKeyValue("added", report.addedCount())
+                .addKeyValue("retracted", report.retractedCount())
+                .addKeyValue("graphs", formatGraphs(graphs))
+                .log());
   }
 
   private void undoCommit(HttpExchange exchange, Deadline deadline) throws IOException {
@@ -208,17 +220,48 @@ record AdminRoutes(
     if (commitTimestamp == 0) {
       throw Parameters.createInvalidValueException("commit", "0", "a positive integer");
     }
+    long position = findPosition(commitTimestamp, deadline);
+    answerUndo(
+        exchange,
+        deadline,
+        dryRun ->
+            undoService.undoCommit(
+                position, exchange.getPrincipal().name(), exchange.getAccess(), dryRun, deadline),
+        report ->
+            startAuditEvent(exchange, "undo", report.timestamp())
+                .addKeyValue("commit", commitTimestamp)
+                .addKeyValue("added", report.addedCount())
+                .addKeyValue("retracted", report.retractedCount())
+                .log());
+  }
+
+  /** {@code write} commits if it gets no dry run. */
+  private void answerUndo(
+      HttpExchange exchange,
+      Deadline deadline,
+      Function<@Nullable DryRun, ChangeCounts> write,
+      Consumer<UndoReport> auditLogger)
+      throws IOException {
+    boolean isDryRun = ChangeResponses.isDryRun(exchange);
+    if (isDryRun && ChangeResponses.prefersPatch(exchange)) {
+      changes.sendDryRunPatch(
+          exchange,
+          deadline,
+          dryRun -> {
+            ChangeCounts _ = write.apply(dryRun);
+          });
+      return;
+    }
+    ChangeCounts counts = write.apply(isDryRun ? new DryRun() : null);
     UndoReport report =
-        undoService.undoCommit(
-            findPosition(commitTimestamp, deadline),
-            exchange.getPrincipal().name(),
-            exchange.getAccess(),
-            deadline);
-    startAuditEvent(exchange, "undo", report.timestamp())
-        .addKeyValue("commit", commitTimestamp)
-        .addKeyValue("added", report.addedCount())
-        .addKeyValue("retracted", report.retractedCount())
-        .log();
+        new UndoReport(
+            timelines.toTimestamp(counts.timestamp()),
+            isDryRun
+                ? changes.describeCounts(counts, deadline)
+                : changes.describeCommit(counts, deadline));
+    if (!isDryRun) {
+      auditLogger.accept(report);
+    }
     exchange.setSnapshot(report.timestamp());
     exchange.sendJson(report);
   }

@@ -27,6 +27,7 @@ import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.StatementCounter;
 import org.nunatak.server.monitoring.TrafficMetrics;
 import org.nunatak.server.protocol.BrowseRoutes;
+import org.nunatak.server.protocol.ChangeResponses;
 import org.nunatak.server.protocol.GraphStoreRoutes;
 import org.nunatak.server.protocol.SnapshotTimeResolver;
 import org.nunatak.server.protocol.SparqlRoutes;
@@ -139,8 +140,13 @@ final class DataServices implements AutoCloseable {
         () -> gateway.getLeaderTracker().getExpiredKeyPosition().orElse(Routes.NO_POSITION),
         gateway::watchKey);
     routes.setKeyRefusals(new KeyRefusals(gateway));
+    OutputOrder outputOrder = new OutputOrder(gateway, queryEngine::createMemory);
+    AdminService adminService = new AdminService(gateway, bulkWriters, outputOrder);
+    closer.register(adminService::close);
+    ChangeResponses changeResponses = new ChangeResponses(gateway, adminService);
     new SparqlRoutes(
             sparqlService,
+            changeResponses,
             timeResolver,
             gateway.getTimelines(),
             runningRequests,
@@ -152,9 +158,6 @@ final class DataServices implements AutoCloseable {
         .addTo(routes);
     statementCounter = new StatementCounter(sparqlService, gateway.getMemory());
 
-    OutputOrder outputOrder = new OutputOrder(gateway, queryEngine::createMemory);
-    AdminService adminService = new AdminService(gateway, bulkWriters, outputOrder);
-    closer.register(adminService::close);
     BackupService backupService =
         new BackupService(adminService, bulkWriters, graphScanner, settings.createStorageRoots());
     closer.register(backupService::close);
@@ -163,6 +166,7 @@ final class DataServices implements AutoCloseable {
         new AdminRoutes(
             adminService,
             adminService.createUndoService(),
+            changeResponses,
             new GraphExporter(gateway, graphScanner, outputOrder),
             timeResolver,
             gateway.getTimelines(),
@@ -172,6 +176,7 @@ final class DataServices implements AutoCloseable {
     new BackupRoutes(adminRoutes, backupService).addTo(routes);
     new GraphStoreRoutes(
             sparqlService.getGraphStore(),
+            changeResponses,
             timeResolver,
             gateway.getTimelines(),
             runningRequests,

@@ -60,7 +60,8 @@ class IdempotencyTest {
     assertThat(List.of(dryRun, first, retry))
         .allSatisfy(response ->
             assertThat(response.body())
-                .isEqualToIgnoringWhitespace("{\"added\":2,\"retracted\":1}"));
+                .isEqualToIgnoringWhitespace(
+                    "{\"added\":2,\"retracted\":1,\"graphCount\":1,\"graphs\":[{\"graph\":\"default\",\"added\":2,\"retracted\":1}]}"));
   }
 
   @Test

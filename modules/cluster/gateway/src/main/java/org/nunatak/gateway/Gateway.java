@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.gateway.change.ChangeCounter;
 import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.ShapeRuleService;
 import org.nunatak.gateway.commit.Transaction;
@@ -161,6 +162,8 @@ public interface Gateway {
   Lexicon getLocalLexicon();
 
   BulkCommits getBulkCommits();
+
+  ChangeCounter getChangeCounter();
 
   CommitHistory getCommitHistory();
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.AccessService;
 import org.nunatak.gateway.bulk.BulkCommitService;
 import org.nunatak.gateway.bulk.BulkCommits;
+import org.nunatak.gateway.change.ChangeCounter;
 import org.nunatak.gateway.commit.Committer;
 import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.ReadSet;
@@ -77,6 +78,7 @@ public final class NodeGateway implements Gateway {
   private final TransactionService transactions;
   private final UpdateQueues updateQueues;
   private final BulkCommits bulkCommits;
+  private final ChangeCounter changeCounter;
 
   /** Creates the gateway and registers its messages. {@code loop} runs its timers. */
   public NodeGateway(
@@ -118,6 +120,7 @@ public final class NodeGateway implements Gateway {
     access = new AccessService(context, snapshots, null);
     reader = new RoutingRangeReader(context);
     quadPages = new QuadPageService(context, reader);
+    changeCounter = new ChangeCounter(context, reader);
     copies = copyFactory.apply(reader);
     resolver = new ClusterTermResolver(context, reader, termCacheBytes);
     termFilters = new TermFilterBuilder(context, reader);
@@ -298,6 +301,11 @@ public final class NodeGateway implements Gateway {
   @Override
   public BulkCommits getBulkCommits() {
     return bulkCommits;
+  }
+
+  @Override
+  public ChangeCounter getChangeCounter() {
+    return changeCounter;
   }
 
   @Override

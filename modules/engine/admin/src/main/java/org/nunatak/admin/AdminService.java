@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphFilter;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriters;
@@ -16,6 +17,8 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
 
 /**
  * The administrative operations of a node. Every node creates one, because it also answers the
@@ -49,6 +52,34 @@ public final class AdminService implements AutoCloseable {
     checker = new ConsistencyChecker(reads, termReader);
     differenceReader = new DifferenceReader(reads);
     changeFeed = new ChangeFeed(reads, changeBufferLimit);
+  }
+
+  /**
+   * Writes the changes that {@code scan} produces as one transaction of an RDF Patch. It has no
+   * timestamp, since it describes no commit.
+   */
+  public void writeUncommittedChanges(
+      Consumer<DryRun.QuadListener> scan,
+      GraphScope readableGraphs,
+      Deadline deadline,
+      OutputStream output) {
+    PatchWriter writer = new PatchWriter(reads.getGateway(), output, deadline);
+    try (Snapshot snapshot = reads.openSnapshot(OptionalLong.empty(), deadline)) {
+      outputOrder.orderChanges(
+          readableGraphs,
+          snapshot,
+          deadline,
+          consumer ->
+              scan.accept((quads, areRetractions) -> {
+                for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
+                  consumer.accept(
+                      new ChangeFeed.Change(
+                          PatchWriter.NO_COMMIT, Key.of(quads, offset), areRetractions));
+                }
+              }),
+          change -> writer.addChange(change, null));
+    }
+    writer.finish();
   }
 
   /** Registers a read, so every node must call it exactly once. */

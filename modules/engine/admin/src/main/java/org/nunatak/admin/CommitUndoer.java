@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.access.GraphFilter;
+import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.change.ChangeTally;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -56,28 +60,49 @@ final class CommitUndoer {
             (read, spans, request) -> readChunk(read, spans.getFirst(), request));
   }
 
-  /** The snapshot {@code position - 1} must be pinned. */
-  UndoReport undoCommit(long position, String user, GraphAccess access, Deadline deadline) {
+  /**
+   * The snapshot {@code position - 1} must be pinned. With {@code dryRun}, nothing is committed.
+   */
+  ChangeCounts undoCommit(
+      long position, String user, GraphAccess access, @Nullable DryRun dryRun, Deadline deadline) {
     try (Snapshot base = reads.openSnapshot(OptionalLong.empty(), deadline);
         InverseChanges inverse = new InverseChanges()) {
       Request request = new Request(position, findUndoneGraphs(position, access, deadline));
-      scanCommit(request, base, deadline, inverse);
-      if (inverse.addedCount + inverse.retractedCount == 0) {
+      ChangeTally tally = new ChangeTally();
+      scanCommit(
+          request,
+          base,
+          deadline,
+          change -> {
+            tally.addChange(change.quad().fourth(), !change.isRetraction());
+            if (dryRun == null) {
+              inverse.invertChange(change);
+            }
+          });
+      if (tally.isEmpty()) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT,
             "no statement changed at timestamp " + reads.toTimestamp(position));
       }
-
+      if (dryRun != null) {
+        dryRun.setSnapshot(base.getTimestamp());
+        // A conflict could not be reported once the patch has begun, so that takes a second scan.
+        if (dryRun.decodesTerms()) {
+          scanCommit(
+              request,
+              base,
+              deadline,
+              change -> dryRun.addQuads(change.quad().toArray(), !change.isRetraction()));
+        }
+        return tally.getCounts(base.getTimestamp());
+      }
       try {
-        return new UndoReport(
-            reads.toTimestamp(inverse.commitChanges(base.getTimestamp(), user, access, deadline)),
-            inverse.addedCount,
-            inverse.retractedCount);
+        return tally.getCounts(inverse.commitChanges(base.getTimestamp(), user, access, deadline));
       } catch (StoreException failure) {
         if (failure.getCode() == StoreException.Code.CONFLICT) {
           // Names the commit after the base snapshot that caused the conflict.
           try (Snapshot current = reads.openSnapshot(OptionalLong.empty(), deadline)) {
-            scanCommit(request, current, deadline, null);
+            scanCommit(request, current, deadline, _ -> {});
           }
         }
         throw failure;
@@ -124,7 +149,7 @@ final class CommitUndoer {
    * the last one, because the first in key order would reveal the order of term IDs.
    */
   private void scanCommit(
-      Request request, Snapshot snapshot, Deadline deadline, @Nullable InverseChanges inverse) {
+      Request request, Snapshot snapshot, Deadline deadline, Consumer<ChangeFeed.Change> consumer) {
     long[] conflictPosition = {0};
     AdminReads.scanSpan(
         Span.ofAll(Keyspace.SPO),
@@ -133,8 +158,8 @@ final class CommitUndoer {
               reads.readFirstRange(
                   commitRead, snapshot.getTimestamp(), remainder, request, deadline);
           conflictPosition[0] = Math.max(conflictPosition[0], chunk.conflictPosition());
-          if (inverse != null && conflictPosition[0] == 0) {
-            ChangeChunks.decodeChunk(chunk.changes(), IndexOrder.SPO, inverse::invertChange);
+          if (conflictPosition[0] == 0) {
+            ChangeChunks.decodeChunk(chunk.changes(), IndexOrder.SPO, consumer);
           }
           return chunk.changes().end();
         });
@@ -189,17 +214,12 @@ final class CommitUndoer {
     private final LongArrayList retractions = new LongArrayList();
 
     private @Nullable BulkWriter bulkWriter;
-    long addedCount;
-    long retractedCount;
 
     void invertChange(ChangeFeed.Change change) {
       long[] quad = change.quad().toArray();
       retractions.addElements(retractions.size(), quad);
       if (change.isRetraction()) {
         adds.addElements(adds.size(), quad);
-        addedCount++;
-      } else {
-        retractedCount++;
       }
       if (adds.size() + retractions.size() > Transaction.QUAD_LIMIT * WIDTH) {
         flushToBulkWriter();

@@ -16,6 +16,9 @@ import org.nunatak.term.TermBatch;
 
 /** Writes changes as RDF Patch: per commit, its headers and one transaction. */
 final class PatchWriter {
+  /** The position of changes that are not committed. No commit has it. */
+  static final long NO_COMMIT = 0;
+
   private static final int BATCH_SIZE = 4096;
 
   private final QuadWriter writer;
@@ -61,7 +64,9 @@ final class PatchWriter {
     if (change.timestamp() != openPosition) {
       endTransaction();
       openPosition = change.timestamp();
-      writer.writeAscii("H timestamp " + timeline.toTimestamp(openPosition) + " .\n");
+      if (openPosition != NO_COMMIT) {
+        writer.writeAscii("H timestamp " + timeline.toTimestamp(openPosition) + " .\n");
+      }
       Attribution attribution = attributions.get(index);
       if (attribution != null) {
         writeHeader(

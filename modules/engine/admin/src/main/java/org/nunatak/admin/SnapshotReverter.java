@@ -2,11 +2,13 @@ package org.nunatak.admin;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.access.GraphFilter;
+import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.change.ChangeTally;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.Deadline;
@@ -29,20 +31,23 @@ final class SnapshotReverter {
 
   /**
    * Both snapshots must be pinned. Also commits if they do not differ, so that the timestamp is its
-   * own.
+   * own. With {@code dryRun}, nothing is committed.
    */
-  UndoReport revertStatements(
+  ChangeCounts revertStatements(
       Request request,
       long baseSnapshot,
       BulkWriter writer,
       String user,
       GraphAccess access,
+      @Nullable DryRun dryRun,
       Deadline deadline) {
     GraphFilter filter =
         GraphFilter.create(access.readable(), reads.getGateway().getTermResolver(), deadline);
     ObjIntConsumer<long[]> writeCheck = access.createWriteCheck(reads.getGateway().getDictionary());
-    LongAdder addCount = new LongAdder();
-    LongAdder retractionCount = new LongAdder();
+    ChangeTally tally = new ChangeTally();
+    if (dryRun != null) {
+      dryRun.setSnapshot(baseSnapshot);
+    }
     differenceReader.readDifferences(
         baseSnapshot,
         request.targetSnapshot(),
@@ -53,17 +58,19 @@ final class SnapshotReverter {
           long[] retractions = filter.selectQuads(listQuads(changes, /* isRetraction= */ true));
           writeCheck.accept(adds, adds.length / WIDTH);
           writeCheck.accept(retractions, retractions.length / WIDTH);
-          writer.addQuads(adds, adds.length / WIDTH);
-          writer.retractQuads(retractions, retractions.length / WIDTH);
-          addCount.add(adds.length / WIDTH);
-          retractionCount.add(retractions.length / WIDTH);
+          tally.addQuads(adds, /* areRetractions= */ false);
+          tally.addQuads(retractions, /* areRetractions= */ true);
+          if (dryRun != null) {
+            dryRun.addQuads(retractions, /* areRetractions= */ true);
+            dryRun.addQuads(adds, /* areRetractions= */ false);
+          } else {
+            writer.addQuads(adds, adds.length / WIDTH);
+            writer.retractQuads(retractions, retractions.length / WIDTH);
+          }
         });
-
     writer.setReadableGraphs(access.readable());
-    return new UndoReport(
-        reads.toTimestamp(writer.commit(baseSnapshot, null, user, deadline)),
-        addCount.sum(),
-        retractionCount.sum());
+    return tally.getCounts(
+        dryRun != null ? baseSnapshot : writer.commit(baseSnapshot, null, user, deadline));
   }
 
   private static long[] listQuads(List<ChangeFeed.Change> changes, boolean isRetraction) {

@@ -4,13 +4,18 @@ import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 
-/** Returns graphs to an earlier state as a new commit. Methods block and are thread-safe. */
+/**
+ * Returns graphs to an earlier state as a new commit, or as a dry run. Methods block and are
+ * thread-safe.
+ */
 public final class UndoService {
   private final AdminReads reads;
   private final BulkWriters bulkWriters;
@@ -29,19 +34,21 @@ public final class UndoService {
    *
    * @throws StoreException {@code CONFLICT} if a later commit wrote one of those statements
    */
-  public UndoReport undoCommit(long position, String user, GraphAccess access, Deadline deadline) {
+  public ChangeCounts undoCommit(
+      long position, String user, GraphAccess access, @Nullable DryRun dryRun, Deadline deadline) {
     try (Snapshot _ = reads.openSnapshot(OptionalLong.of(position), deadline);
         Snapshot _ = reads.openSnapshot(OptionalLong.of(position - 1), deadline)) {
-      return undoer.undoCommit(position, user, access, deadline);
+      return undoer.undoCommit(position, user, access, dryRun, deadline);
     }
   }
 
   /** A null {@code graphs} selects all readable ones. */
-  public UndoReport revertToSnapshot(
+  public ChangeCounts revertToSnapshot(
       long timestamp,
       @Nullable GraphSelection graphs,
       String user,
       GraphAccess access,
+      @Nullable DryRun dryRun,
       Deadline deadline) {
     if (graphs != null) {
       graphs.checkWritable(access);
@@ -56,6 +63,7 @@ public final class UndoService {
           writer,
           user,
           access,
+          dryRun,
           deadline);
     }
   }

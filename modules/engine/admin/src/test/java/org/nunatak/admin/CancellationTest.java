@@ -46,7 +46,7 @@ class CancellationTest {
           cluster,
           deadline ->
               undoService.revertToSnapshot(
-                  loadTimestamp, null, "admin", GraphAccess.UNRESTRICTED, deadline));
+                  loadTimestamp, null, "admin", GraphAccess.UNRESTRICTED, null, deadline));
       cancelAtEachStep(
           cluster,
           deadline ->

@@ -4,6 +4,7 @@ import java.util.List;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.runtime.StoreException;
@@ -69,6 +70,21 @@ public final class GraphStore {
   /** Applies an RDF Patch to any graphs, and returns the commit timestamp. */
   public long applyPatch(RdfDocument patch, RequestOptions options) {
     return updateRunner.applyPatch(patch, options);
+  }
+
+  /** The dry run of {@link #applyPatch}. */
+  public void previewPatch(RdfDocument patch, RequestOptions options, DryRun dryRun) {
+    updateRunner.previewPatch(patch, options, dryRun);
+  }
+
+  /** See {@link UpdateRunner#previewGraphWrite}. */
+  public boolean previewGraphWrite(
+      @Nullable String graphIri,
+      boolean replaces,
+      List<RdfDocument> documents,
+      RequestOptions options,
+      DryRun dryRun) {
+    return updateRunner.previewGraphWrite(toNode(graphIri), replaces, documents, options, dryRun);
   }
 
   /** See {@link UpdateRunner#refuseUnreadWrite}. */

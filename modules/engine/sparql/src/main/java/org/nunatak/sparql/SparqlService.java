@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.write.BulkWriters;
@@ -23,7 +24,6 @@ import org.nunatak.sparql.syntax.Nesting;
 import org.nunatak.sparql.syntax.NumberedQuery;
 import org.nunatak.sparql.syntax.QuerySyntax;
 import org.nunatak.sparql.syntax.ShapeCache;
-import org.nunatak.sparql.update.ChangeCounter;
 import org.nunatak.sparql.update.UpdateRunner;
 
 /**
@@ -36,7 +36,7 @@ public final class SparqlService {
   private final InferenceCompiler inference;
   private final UpdateRunner updateRunner;
   private final GraphStore graphStore;
-  private final ChangeCounter changeCounter;
+
   private final QueryRouter router;
   private final LocalExecutor executor;
   private final QueryCoordinator.Services services;
@@ -56,7 +56,7 @@ public final class SparqlService {
     inference = new InferenceCompiler(runner);
     updateRunner = new UpdateRunner(runner, bulkWriters, remoteClient, settings.defaultPrefixes());
     graphStore = new GraphStore(runner, updateRunner);
-    changeCounter = new ChangeCounter(gateway, engine.getBulkReadExecutor());
+
     long prefixHash = settings.defaultPrefixes().computeHash();
     router = new QueryRouter(gateway, inference);
     executor = new LocalExecutor(runner, inference, router);
@@ -193,14 +193,12 @@ public final class SparqlService {
     return Nesting.guardStack(() -> updateRunner.executeUpdate(text, options));
   }
 
-  /** Returns what an update request would change, and commits nothing. */
-  public ChangeCounts previewUpdate(String text, RequestOptions options) {
-    return Nesting.guardStack(() -> updateRunner.previewUpdate(text, options));
-  }
-
-  /** Returns what the commit at {@code timestamp} has changed. Does not block. */
-  public CompletableFuture<ChangeCounts> countChanges(long timestamp, Deadline deadline) {
-    return changeCounter.countCommittedChanges(timestamp, deadline.getRemaining());
+  /** Passes what an update request would change to {@code dryRun}, and commits nothing. */
+  public void previewUpdate(String text, RequestOptions options, DryRun dryRun) {
+    Nesting.guardStack(() -> {
+      updateRunner.previewUpdate(text, options, dryRun);
+      return dryRun;
+    });
   }
 
   /** Opens the snapshot of {@code options}. The caller closes the result. */

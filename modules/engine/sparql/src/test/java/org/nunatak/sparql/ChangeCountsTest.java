@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.protocol.Futures;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
@@ -110,9 +113,11 @@ class ChangeCountsTest {
   }
 
   private static ChangeCounts previewUpdate(String update) {
-    return cluster
+    DryRun dryRun = new DryRun();
+    cluster
         .getService()
-        .previewUpdate(TestCluster.PREFIXES + update, TestCluster.createOptions());
+        .previewUpdate(TestCluster.PREFIXES + update, TestCluster.createOptions(), dryRun);
+    return dryRun.getCounts();
   }
 
   /** Returns the counts of the commit, which must equal those of the dry run. */
@@ -121,10 +126,18 @@ class ChangeCountsTest {
     long timestamp = cluster.runUpdate(update);
     ChangeCounts actual =
         Futures.await(
-            cluster.getService().countChanges(timestamp, TestCluster.createOptions().deadline()));
-    assertThat(actual)
+            cluster
+                .getCluster()
+                .getGateway(0)
+                .getChangeCounter()
+                .countCommit(timestamp, Duration.ofMinutes(1)));
+    assertThat(actual.addedCount()).as(update).isEqualTo(expected.addedCount());
+    assertThat(actual.retractedCount()).as(update).isEqualTo(expected.retractedCount());
+    // A dry run has other IDs for new graphs.
+    assertThat(actual.graphs())
         .as(update)
-        .isEqualTo(new ChangeCounts(timestamp, expected.addedCount(), expected.retractedCount()));
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("graphId")
+        .containsExactlyInAnyOrderElementsOf(expected.graphs());
     return actual;
   }
 }

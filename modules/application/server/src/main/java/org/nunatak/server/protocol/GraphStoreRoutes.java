@@ -9,10 +9,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.parse.ParserMemory;
 import org.nunatak.load.parse.PatchParser;
@@ -35,6 +37,7 @@ import org.nunatak.sparql.RequestOptions;
 /** The SPARQL 1.1 Graph Store HTTP Protocol, with indirect and direct graph identification. */
 public record GraphStoreRoutes(
     GraphStore store,
+    ChangeResponses changes,
     SnapshotTimeResolver timeResolver,
     TimelineService timelines,
     RunningRequests runningRequests,
@@ -42,9 +45,12 @@ public record GraphStoreRoutes(
     int bodyByteLimit,
     Routes.Handler quadExporter) {
   private static final String PATH = "/data";
-  private static final String[] WRITE_PARAMETERS = {"graph", "default", "snapshot"};
+  private static final String[] WRITE_PARAMETERS = {
+    "graph", "default", "snapshot", ChangeResponses.DRY_RUN, ChangeResponses.COUNTS
+  };
   private static final String[] READ_PARAMETERS =
-      Stream.concat(Stream.of(WRITE_PARAMETERS), ResultResponse.FORMAT_PARAMETERS.stream())
+      Stream.concat(
+              Stream.of("graph", "default", "snapshot"), ResultResponse.FORMAT_PARAMETERS.stream())
           .toArray(String[]::new);
 
   @FunctionalInterface
@@ -55,7 +61,14 @@ public record GraphStoreRoutes(
   }
 
   public void addTo(Routes routes) {
-    routes.add("POST", "/patch", Role.WRITE, this::handlePatch, "snapshot");
+    routes.add(
+        "POST",
+        "/patch",
+        Role.WRITE,
+        this::handlePatch,
+        "snapshot",
+        ChangeResponses.DRY_RUN,
+        ChangeResponses.COUNTS);
     for (String path : List.of(PATH, PATH + "/*")) {
       routes.add("GET", path, Role.READ, this::handleGet, READ_PARAMETERS);
       routes.add(
@@ -141,8 +154,12 @@ public record GraphStoreRoutes(
         new RdfDocument(
             WriteBodies.readBody(exchange, store, () -> openBody(exchange, RdfFormat.NQUADS)),
             mediaType);
-    exchange.setSnapshot(timelines.toTimestamp(store.applyPatch(patch, options)));
-    exchange.setStatus(204);
+    answerWrite(
+        exchange,
+        null,
+        options,
+        dryRun -> store.previewPatch(patch, options, dryRun),
+        () -> new GraphChange(store.applyPatch(patch, options), true));
   }
 
   /** Sends the store, which only quads can express, or one graph. */
@@ -184,36 +201,76 @@ public record GraphStoreRoutes(
     }
   }
 
-  private void deleteGraph(
-      HttpExchange exchange, @Nullable String graphIri, RequestOptions options) {
-    GraphChange change = store.deleteGraph(graphIri, options);
-    if (!change.existed() && graphIri != null) {
+  private void deleteGraph(HttpExchange exchange, @Nullable String graphIri, RequestOptions options)
+      throws IOException {
+    answerWrite(
+        exchange,
+        graphIri,
+        options,
+        dryRun ->
+            checkExisted(
+                graphIri,
+                store.previewGraphWrite(
+                    graphIri, /* replaces= */ true, List.of(), options, dryRun)),
+        () -> {
+          GraphChange change = store.deleteGraph(graphIri, options);
+          checkExisted(graphIri, change.existed());
+          return change;
+        });
+  }
+
+  private static void checkExisted(@Nullable String graphIri, boolean existed) {
+    if (!existed && graphIri != null) {
       throw createMissingGraphException(graphIri);
     }
-    exchange.setSnapshot(timelines.toTimestamp(change.timestamp()));
-    exchange.setStatus(204);
   }
 
   private void replaceGraph(
       HttpExchange exchange, @Nullable String graphIri, RequestOptions options) throws IOException {
-    reportChange(
-        exchange, graphIri, store.replaceGraph(graphIri, openWrittenDocuments(exchange), options));
+    List<RdfDocument> documents = openWrittenDocuments(exchange);
+    answerWrite(
+        exchange,
+        graphIri,
+        options,
+        dryRun ->
+            store.previewGraphWrite(graphIri, /* replaces= */ true, documents, options, dryRun),
+        () -> store.replaceGraph(graphIri, documents, options));
   }
 
   private void appendGraph(HttpExchange exchange, @Nullable String graphIri, RequestOptions options)
       throws IOException {
     List<RdfDocument> documents = openWrittenDocuments(exchange);
-    reportChange(
+    answerWrite(
         exchange,
         graphIri,
-        graphIri != null && !namesGraph(exchange)
-            ? store.createGraph(graphIri, documents, options)
-            : store.appendGraph(graphIri, documents, options));
+        options,
+        dryRun ->
+            store.previewGraphWrite(graphIri, /* replaces= */ false, documents, options, dryRun),
+        () ->
+            graphIri != null && !namesGraph(exchange)
+                ? store.createGraph(graphIri, documents, options)
+                : store.appendGraph(graphIri, documents, options));
   }
 
-  private void reportChange(HttpExchange exchange, @Nullable String graphIri, GraphChange change) {
-    exchange.setSnapshot(timelines.toTimestamp(change.timestamp()));
-    exchange.setStatus(change.existed() || graphIri == null ? 204 : 201);
+  private void answerWrite(
+      HttpExchange exchange,
+      @Nullable String graphIri,
+      RequestOptions options,
+      Consumer<DryRun> preview,
+      Supplier<GraphChange> write)
+      throws IOException {
+    boolean sendsCounts = exchange.getParameters().getFlag(ChangeResponses.COUNTS);
+    if (ChangeResponses.isDryRun(exchange)) {
+      changes.sendDryRun(exchange, options.deadline(), preview);
+    } else {
+      GraphChange change = write.get();
+      changes.sendCommit(
+          exchange,
+          change.timestamp(),
+          !change.existed() && graphIri != null,
+          sendsCounts,
+          options.deadline());
+    }
   }
 
   /** Returns the IRI of the graph that the request addresses, or null for the default graph. */

@@ -7,7 +7,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.change.ChangeReport;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.protocol.Futures;
@@ -22,7 +24,6 @@ import org.nunatak.server.http.Routes;
 import org.nunatak.server.monitoring.RequestMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.settings.SharedSettings;
-import org.nunatak.sparql.ChangeCounts;
 import org.nunatak.sparql.GrantPrediction;
 import org.nunatak.sparql.ParsedQuery;
 import org.nunatak.sparql.RequestOptions;
@@ -31,15 +32,13 @@ import org.nunatak.sparql.SparqlService;
 /** The SPARQL 1.1 Protocol. */
 public record SparqlRoutes(
     SparqlService service,
+    ChangeResponses changes,
     SnapshotTimeResolver timeResolver,
     TimelineService timelines,
     RunningRequests runningRequests,
     SharedSettings settings,
     int bodyByteLimit,
     OverloadController overloadController) {
-
-  /** The response body of an update with {@code counts} or {@code dry-run}. */
-  public record UpdateCounts(long added, long retracted) {}
 
   private static final String FORM_TYPE = "application/x-www-form-urlencoded";
   private static final String QUERY_TYPE = "application/sparql-query";
@@ -194,8 +193,8 @@ public record SparqlRoutes(
     exchange.getParameters().removeIfEmpty("default-graph-uri");
     exchange.getParameters().checkNames(UPDATE_PARAMETERS);
     exchange.describe(RequestMetrics.UPDATE, text);
-    boolean returnsCounts = exchange.getParameters().getFlag("counts");
-    if (exchange.getParameters().getFlag("dry-run")) {
+    boolean returnsCounts = exchange.getParameters().getFlag(ChangeResponses.COUNTS);
+    if (ChangeResponses.isDryRun(exchange)) {
       previewUpdate(exchange, text);
       return;
     }
@@ -208,10 +207,10 @@ public record SparqlRoutes(
       registration.close();
       throw failure;
     }
-    CompletableFuture<ChangeCounts> counts =
+    CompletableFuture<@Nullable ChangeReport> counts =
         returnsCounts
-            ? commit.thenComposeAsync(
-                timestamp -> service.countChanges(timestamp, registration.getDeadline()),
+            ? commit.thenApplyAsync(
+                position -> changes.findCommitReport(position, registration.getDeadline()),
                 Thread::startVirtualThread)
             : null;
     exchange.deferResponse(
@@ -219,9 +218,10 @@ public record SparqlRoutes(
         _ -> {
           try (registration) {
             exchange.setSnapshot(timelines.toTimestamp(Futures.await(commit)));
-            // An error after the commit would tell the client that nothing was applied.
-            if (counts != null && !counts.isCompletedExceptionally()) {
-              sendCounts(exchange, counts.join());
+            ChangeReport report =
+                counts == null || counts.isCompletedExceptionally() ? null : counts.join();
+            if (report != null) {
+              exchange.sendJson(report);
             } else {
               recordLatency(exchange, registration.getDeadline());
               exchange.setStatus(204);
@@ -233,15 +233,10 @@ public record SparqlRoutes(
   private void previewUpdate(HttpExchange exchange, String text) throws IOException {
     try (var registration =
         runningRequests.registerRequest(exchange, settings.getDefaultTimeout())) {
-      ChangeCounts counts =
-          service.previewUpdate(text, createUpdateOptions(exchange, registration));
-      exchange.setSnapshot(timelines.toTimestamp(counts.timestamp()));
-      sendCounts(exchange, counts);
+      RequestOptions options = createUpdateOptions(exchange, registration);
+      changes.sendDryRun(
+          exchange, options.deadline(), dryRun -> service.previewUpdate(text, options, dryRun));
     }
-  }
-
-  private static void sendCounts(HttpExchange exchange, ChangeCounts counts) throws IOException {
-    exchange.sendJson(new UpdateCounts(counts.addedCount(), counts.retractedCount()));
   }
 
   private RequestOptions createUpdateOptions(

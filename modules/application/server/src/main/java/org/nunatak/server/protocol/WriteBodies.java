@@ -62,7 +62,7 @@ final class WriteBodies {
 
   private static boolean isKeyedWrite(HttpExchange exchange) {
     return exchange.getIdempotencyKey() != null
-        && !exchange.getParameters().getFlag("dry-run")
+        && !ChangeResponses.isDryRun(exchange)
         && !exchange.getAccess().writable().isEmpty();
   }
 

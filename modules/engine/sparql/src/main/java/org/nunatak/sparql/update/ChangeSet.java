@@ -9,10 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.dictionary.RequestDictionary;
@@ -33,6 +35,7 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermDictionary;
+import org.nunatak.term.TermIds;
 
 /**
  * The net changes of one request. They stay on the heap, where later operations can read and undo
@@ -65,8 +68,8 @@ final class ChangeSet implements AutoCloseable {
   private final GraphAccess access;
   private final ObjIntConsumer<long[]> writeCheck;
 
-  /** Whether the changes are only counted, so that none may go to a bulk writer. */
-  private final boolean isDryRun;
+  /** Present if the changes are only reported, so that none may go to a bulk writer. */
+  private final @Nullable DryRun dryRun;
 
   /** Each added quad, with the last operation that added it. */
   private final Map<Quad, Integer> adds = new LinkedHashMap<>();
@@ -103,14 +106,14 @@ final class ChangeSet implements AutoCloseable {
       BulkWriters bulkWriters,
       RequestOptions options,
       Supplier<QueryMemory> tableMemory,
-      boolean isDryRun) {
+      @Nullable DryRun dryRun) {
     memory = options.deadline().getMemory();
     access = options.access();
     writeCheck =
         access.createWriteCheck(
             new RequestDictionary(bulkWriters.getGateway().getTermResolver(), options.deadline()));
     this.tableMemory = tableMemory;
-    this.isDryRun = isDryRun;
+    this.dryRun = dryRun;
     this.bulkWriters = bulkWriters;
   }
 
@@ -161,11 +164,27 @@ final class ChangeSet implements AutoCloseable {
     isReplacement = true;
   }
 
+  /**
+   * Checks and names the graphs of {@code ids} that a dry run has not interned, and returns {@code
+   * ids}.
+   *
+   * @param getTermIndex maps a cell of {@code ids} to its index in {@code terms}
+   */
+  long[] nameNewGraphs(long[] ids, TermBatch terms, IntUnaryOperator getTermIndex) {
+    for (int cell = WIDTH - 1; dryRun != null && cell < ids.length; cell += WIDTH) {
+      if (TermIds.isLocal(ids[cell])) {
+        access.checkNewGraph(terms, getTermIndex.applyAsInt(cell));
+        dryRun.nameGraph(ids[cell], terms, getTermIndex.applyAsInt(cell));
+      }
+    }
+    return ids;
+  }
+
   void addQuads(long[] ids, int quadCount) {
     writeCheck.accept(ids, quadCount);
     addedCount += quadCount;
     if (!reserveHeap(quadCount)) {
-      if (retainsAdds || isDryRun) {
+      if (retainsAdds || dryRun != null) {
         getLog().appendQuads(ids, quadCount, operationIndex, true);
       } else {
         getBulkWriter().addQuads(ids, quadCount);
@@ -180,7 +199,7 @@ final class ChangeSet implements AutoCloseable {
   /** Returns whether {@link #deferQuads} may take {@code quadCount} quads with {@code terms}. */
   boolean canDefer(int quadCount, TermBatch terms) {
     return !retainsAdds
-        && !isDryRun
+        && dryRun == null
         && (long) deferredTerms.getSizeInBytes() + terms.getByteCount() <= DEFERRED_BYTE_LIMIT
         && deferredAdds.size() / WIDTH + quadCount <= DEFERRED_LIMIT;
   }
@@ -220,7 +239,7 @@ final class ChangeSet implements AutoCloseable {
     }
     boolean spills = !reserveHeap(quadCount);
     // A retraction must also undo the adds in the log.
-    if (spills && (retainsRetractions || isDryRun || log != null)) {
+    if (spills && (retainsRetractions || dryRun != null || log != null)) {
       getLog().appendQuads(ids, quadCount, operationIndex, false);
       return;
     }

@@ -17,7 +17,7 @@ record PatchApplier(ChangeSet changes, QuadEncoder encoder, Deadline deadline)
     deadline.checkActive();
     // No operation looks up terms, so the transaction's dictionary need not record these.
     changes.beginOperation(false, false);
-    long[] ids = encoder.encodeQuads(quads);
+    long[] ids = changes.nameNewGraphs(encoder.encodeQuads(quads), quads, cell -> cell);
     for (int start = 0, end = 1; start < addFlags.length; start = end++) {
       while (end < addFlags.length && addFlags[end] == addFlags[start]) {
         end++;

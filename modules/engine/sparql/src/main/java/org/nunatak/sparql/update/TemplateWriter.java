@@ -30,7 +30,12 @@ record TemplateWriter(ChangeSet changes, TermDictionary dictionary, Deadline dea
           if (newTerms.getCount() > 0 && changes.canDefer(count, newTerms)) {
             changes.deferQuads(quads, count, newTerms);
           } else {
-            changes.addQuads(internTerms(newTerms, quads), count);
+            changes.addQuads(
+                changes.nameNewGraphs(
+                    internTerms(newTerms, quads),
+                    newTerms,
+                    cell -> Placeholders.getTermIndex(quads[cell])),
+                count);
           }
         });
   }

@@ -29,7 +29,7 @@ final class TransactionDictionary implements TermDictionary {
   private final RequestOptions options;
   private final ReadRecorder readRecorder;
   private final Supplier<QueryMemory> tableMemory;
-  private final boolean isDryRun;
+  private final BooleanSupplier mintsTerms;
 
   /**
    * The interned IDs, without their terms, which can exceed the heap. The key is the hash of the
@@ -37,7 +37,10 @@ final class TransactionDictionary implements TermDictionary {
    */
   private @Nullable LongMap internedIds;
 
-  /** {@code retainsTerms} tells whether a later operation may look up what is interned now. */
+  /**
+   * {@code retainsTerms} tells whether a later operation may look up what is interned now. Unless
+   * it or {@code mintsTerms} holds, new terms get local IDs.
+   */
   TransactionDictionary(
       TermDictionary dictionary,
       TermAdmission admission,
@@ -45,9 +48,9 @@ final class TransactionDictionary implements TermDictionary {
       RequestOptions options,
       ReadRecorder readRecorder,
       Supplier<QueryMemory> tableMemory,
-      boolean isDryRun) {
+      BooleanSupplier mintsTerms) {
     this.tableMemory = tableMemory;
-    this.isDryRun = isDryRun;
+    this.mintsTerms = mintsTerms;
     this.readRecorder = readRecorder;
     this.dictionary = dictionary;
     this.admission = admission;
@@ -91,7 +94,7 @@ final class TransactionDictionary implements TermDictionary {
 
   @Override
   public long[] internTerms(TermBatch terms) {
-    if (isDryRun && !retainsTerms.getAsBoolean()) {
+    if (!mintsTerms.getAsBoolean() && !retainsTerms.getAsBoolean()) {
       return findIdsOrHashes(terms);
     }
     admission.admitTerms(terms);

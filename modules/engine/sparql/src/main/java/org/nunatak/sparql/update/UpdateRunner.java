@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.algebra.op.OpSlice;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -28,7 +29,6 @@ import org.nunatak.protocol.Submission;
 import org.nunatak.query.PreparedQuery;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
-import org.nunatak.sparql.ChangeCounts;
 import org.nunatak.sparql.GraphChange;
 import org.nunatak.sparql.RdfDocument;
 import org.nunatak.sparql.RequestOptions;
@@ -119,8 +119,7 @@ public final class UpdateRunner {
       ConflictRetry retry,
       AtomicBoolean isParsed) {
     try (UpdateTransaction transaction =
-        new UpdateTransaction(
-            runner, bulkWriters, options, digest, false, retry.getChainMember())) {
+        new UpdateTransaction(runner, bulkWriters, options, digest, null, retry.getChainMember())) {
       transaction.setScanServer(scanServer);
       DataUpdate data = evaluateRequest(text, transaction, retry, () -> isParsed.set(true));
       if (transaction.isChainable()) {
@@ -131,16 +130,80 @@ public final class UpdateRunner {
   }
 
   /** Evaluates an update request at one snapshot, and commits nothing. */
-  public ChangeCounts previewUpdate(String text, RequestOptions options) {
+  public void previewUpdate(String text, RequestOptions options, DryRun dryRun) {
+    runDryRun(options, dryRun, transaction -> evaluateRequest(text, transaction, null, () -> {}));
+  }
+
+  /** The dry run of {@link #applyPatch}. */
+  public void previewPatch(RdfDocument patch, RequestOptions options, DryRun dryRun) {
+    runDryRun(
+        options,
+        dryRun,
+        transaction -> {
+          transaction.applyPatch(patch.content());
+          return null;
+        });
+  }
+
+  /**
+   * The dry run of {@link #writeGraph}. Returns whether the graph exists, if it {@code replaces}
+   * it.
+   */
+  public boolean previewGraphWrite(
+      Node graph,
+      boolean replaces,
+      List<RdfDocument> documents,
+      RequestOptions options,
+      DryRun dryRun) {
+    checkGraphWritable(graph, replaces, options);
+    RequestDictionary dictionary =
+        new RequestDictionary(runner.getGateway().getTermResolver(), options.deadline());
+    AtomicBoolean exists = new AtomicBoolean();
+    runDryRun(
+        options,
+        dryRun,
+        transaction -> {
+          transaction.markGraphWrite();
+          transaction.beginOperation(false, false);
+          exists.set(
+              replaces
+                  && transaction.prepareReplacement(
+                      graph,
+                      !documents.isEmpty(),
+                      new ProvisionalNodes(dictionary::internTerms, dictionary)));
+          for (RdfDocument document : documents) {
+            transaction.addDocument(document.content(), createSource(graph, document, options));
+          }
+          return null;
+        });
+    return exists.get();
+  }
+
+  /** {@code evaluation} returns the changes that it has not applied. */
+  private void runDryRun(
+      RequestOptions options,
+      DryRun dryRun,
+      Function<UpdateTransaction, @Nullable DataUpdate> evaluation) {
     try (Snapshot snapshot = runner.openSnapshot(options);
         UpdateTransaction transaction =
             new UpdateTransaction(
                 runner,
                 bulkWriters,
                 options.withSnapshot(snapshot.getTimestamp(), options.deadline()),
-                new RequestDigest("update", text, options),
-                true)) {
-      return transaction.countChanges(evaluateRequest(text, transaction, null, () -> {}));
+                new RequestDigest("dry run", "", options),
+                dryRun)) {
+      transaction.finishDryRun(evaluation.apply(transaction));
+    }
+  }
+
+  private static @Nullable String findGraphIri(Node graph) {
+    return GraphPatterns.isDefaultGraph(graph) ? null : graph.getURI();
+  }
+
+  /** Quads that are appended to the default graph may all name other graphs. */
+  private static void checkGraphWritable(Node graph, boolean replaces, RequestOptions options) {
+    if (replaces || !GraphPatterns.isDefaultGraph(graph)) {
+      options.access().checkWritable(findGraphIri(graph));
     }
   }
 
@@ -208,12 +271,8 @@ public final class UpdateRunner {
   private GraphChange writeGraph(
       Node graph, GraphWrite write, List<RdfDocument> documents, RequestOptions options) {
     boolean replaces = write == GraphWrite.REPLACE;
-    String graphIri = GraphPatterns.isDefaultGraph(graph) ? null : graph.getURI();
-    // Quads that are appended to the default graph may all name other graphs.
-    if (replaces || graphIri != null) {
-      options.access().checkWritable(graphIri);
-    }
-    String operand = Objects.requireNonNullElse(graphIri, "");
+    checkGraphWritable(graph, replaces, options);
+    String operand = Objects.requireNonNullElse(findGraphIri(graph), "");
     // Every release hashes a generated graph name as the base, whichever base its parser uses.
     String hashedBaseIri = write == GraphWrite.CREATE ? operand : options.baseIri();
     RequestDigest digest =
@@ -264,7 +323,7 @@ public final class UpdateRunner {
 
   private long commitPatch(RdfDocument patch, RequestDigest digest, RequestOptions options) {
     try (UpdateTransaction transaction =
-        new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
+        new UpdateTransaction(runner, bulkWriters, options, digest, null)) {
       digest.readDocument(patch, transaction::applyPatch);
       return Futures.await(transaction.commitChanges(null));
     }
@@ -278,7 +337,7 @@ public final class UpdateRunner {
       RequestDigest digest,
       RequestOptions options) {
     try (UpdateTransaction transaction =
-        new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
+        new UpdateTransaction(runner, bulkWriters, options, digest, null)) {
       transaction.beginOperation(false, false);
       boolean existed =
           GraphPatterns.isDefaultGraph(graph) || transaction.hasStatementsUnchecked(graph);
@@ -303,7 +362,7 @@ public final class UpdateRunner {
               options,
               retry -> {
                 try (UpdateTransaction transaction =
-                    new UpdateTransaction(runner, bulkWriters, options, digest, false)) {
+                    new UpdateTransaction(runner, bulkWriters, options, digest, null)) {
                   // The new statements of a replacement are compared with the old ones on this
                   // node.
                   transaction.setScanServer(documents.isEmpty() ? scanServer : null);
@@ -337,16 +396,19 @@ public final class UpdateRunner {
       RequestDigest digest,
       RequestOptions options,
       BiConsumer<InputStream, RdfSource> parser) {
-    String graphIri = GraphPatterns.isDefaultGraph(graph) ? null : graph.getURI();
     for (RdfDocument document : documents) {
-      RdfFormat format = RdfFormat.findByMediaType(document.mediaType());
-      if (format == null) {
-        throw new StoreException(
-            StoreException.Code.INVALID_INPUT, "unsupported media type " + document.mediaType());
-      }
-      RdfSource source = RdfSource.of("request body", format, options.baseIri(), graphIri);
+      RdfSource source = createSource(graph, document, options);
       digest.readDocument(document, content -> parser.accept(content, source));
     }
+  }
+
+  private static RdfSource createSource(Node graph, RdfDocument document, RequestOptions options) {
+    RdfFormat format = RdfFormat.findByMediaType(document.mediaType());
+    if (format == null) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT, "unsupported media type " + document.mediaType());
+    }
+    return RdfSource.of("request body", format, options.baseIri(), findGraphIri(graph));
   }
 
   /** Returns the first outcome of a used key, provided that {@code documents} are the same. */

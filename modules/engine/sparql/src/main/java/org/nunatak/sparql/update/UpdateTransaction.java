@@ -1,5 +1,7 @@
 package org.nunatak.sparql.update;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.commit.ConflictRetry;
 import org.nunatak.gateway.commit.ReadKeys;
 import org.nunatak.gateway.commit.ReadSet;
@@ -46,7 +49,6 @@ import org.nunatak.query.table.QueryMemory;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.shacl.ShapeService;
-import org.nunatak.sparql.ChangeCounts;
 import org.nunatak.sparql.RequestOptions;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
@@ -70,7 +72,7 @@ final class UpdateTransaction implements AutoCloseable {
   private final ShapeService shapes;
   private final RequestOptions options;
   private final RequestDigest digest;
-  private final boolean isDryRun;
+  private final @Nullable DryRun dryRun;
   private final ChangeSet changes;
   private final ReadRecorder readRecorder;
   private final DocumentEncoder documentEncoder;
@@ -90,19 +92,26 @@ final class UpdateTransaction implements AutoCloseable {
   private @Nullable EarlyLookup earlyLookup;
   private long reservedParserBytes;
   private boolean hasRemoteCalls;
+
+  /**
+   * Whether the request is a Graph Store write, whose blank nodes need stored IDs even in a dry
+   * run.
+   */
+  private boolean isGraphWrite;
+
   private CompletableFuture<?> runningCommit = CompletableFuture.completedFuture(null);
 
   /**
-   * With {@code isDryRun}, {@code options} must name a snapshot, and the last call is {@link
-   * #countChanges}.
+   * With {@code dryRun}, {@code options} must name a snapshot, and the last call is {@link
+   * #finishDryRun}.
    */
   UpdateTransaction(
       QueryRunner runner,
       BulkWriters bulkWriters,
       RequestOptions options,
       RequestDigest digest,
-      boolean isDryRun) {
-    this(runner, bulkWriters, options, digest, isDryRun, null);
+      @Nullable DryRun dryRun) {
+    this(runner, bulkWriters, options, digest, dryRun, null);
   }
 
   /** Like the other form. With {@code chainMember}, it reads the changes of its predecessors. */
@@ -111,15 +120,15 @@ final class UpdateTransaction implements AutoCloseable {
       BulkWriters bulkWriters,
       RequestOptions options,
       RequestDigest digest,
-      boolean isDryRun,
+      @Nullable DryRun dryRun,
       UpdateChain.@Nullable Member chainMember) {
     this.digest = digest;
-    this.isDryRun = isDryRun;
+    this.dryRun = dryRun;
     this.runner = runner;
     shapes = bulkWriters.getShapes();
     this.options = options;
     readRecorder = ReadRecorder.createForUpdate(options.deadline().getMemory());
-    changes = new ChangeSet(bulkWriters, options, this::getTableMemory, isDryRun);
+    changes = new ChangeSet(bulkWriters, options, this::getTableMemory, dryRun);
     documentEncoder = bulkWriters.getDocumentEncoder();
     termAdmission = new TermAdmission(runner.getGateway(), options.deadline());
     TermDictionary stored =
@@ -133,7 +142,7 @@ final class UpdateTransaction implements AutoCloseable {
             options,
             readRecorder,
             this::getTableMemory,
-            isDryRun);
+            () -> dryRun == null || dryRun.decodesTerms() || isGraphWrite);
     templateWriter = new TemplateWriter(changes, dictionary, options.deadline());
     if (options.snapshot().isPresent()) {
       // It must not be collected while documents arrive.
@@ -180,20 +189,27 @@ final class UpdateTransaction implements AutoCloseable {
     return keepSnapshotDuring(commitTransaction(createTransaction(data), retry));
   }
 
-  /** Returns the effect that a commit would have, with {@code data} as further changes. */
-  ChangeCounts countChanges(@Nullable DataUpdate data) {
+  /** Reports the effect that a commit would have, with {@code data} as further changes. */
+  void finishDryRun(@Nullable DataUpdate data) {
     if (data != null) {
       checkData(data);
       applyData(data);
     }
+    finishDocuments();
+    requireNonNull(dryRun).setSnapshot(getBaseSnapshot());
     ChangeLog.Overlay overlay = changes.createOverlay();
-    return overlay == null
-        ? new ChangeCounts(getBaseSnapshot(), 0, 0)
-        : ChangeCounter.countPendingChanges(
-            overlay.getChanges(IndexOrder.SPO),
-            runner.getEngine().openSource(getSnapshot(), options.deadline()),
-            getBaseSnapshot(),
-            options.deadline());
+    if (overlay != null) {
+      NetChanges.reportChanges(
+          overlay.getChanges(IndexOrder.SPO),
+          runner.getEngine().openSource(getSnapshot(), options.deadline()),
+          dryRun,
+          options.deadline());
+    }
+  }
+
+  /** Makes a dry run intern the terms of its documents as a commit does. */
+  void markGraphWrite() {
+    isGraphWrite = true;
   }
 
   private void checkData(DataUpdate data) {
@@ -266,7 +282,7 @@ final class UpdateTransaction implements AutoCloseable {
     for (int index = 0; index < data.blocks().size(); index++) {
       DataUpdate.Block block = data.blocks().get(index);
       beginOperation(false, index < lastDelete);
-      applyBlock(block, termIds);
+      applyBlock(block, data.terms(), termIds);
     }
   }
 
@@ -285,7 +301,7 @@ final class UpdateTransaction implements AutoCloseable {
     return ids;
   }
 
-  private void applyBlock(DataUpdate.Block block, long[] termIds) {
+  private void applyBlock(DataUpdate.Block block, TermBatch terms, long[] termIds) {
     int[] quadTerms = block.quadTerms();
     // One more than fits a transaction, so that a large block goes to the bulk writer at once.
     int batchLength = WIDTH * (Transaction.QUAD_LIMIT + 1);
@@ -295,6 +311,8 @@ final class UpdateTransaction implements AutoCloseable {
           Arrays.stream(quadTerms, start, Math.min(quadTerms.length, start + batchLength))
               .mapToLong(termIndex -> termIndex < 0 ? IndexOrder.DEFAULT_GRAPH : termIds[termIndex])
               .toArray();
+      int firstCell = start;
+      changes.nameNewGraphs(ids, terms, cell -> quadTerms[firstCell + cell]);
       if (block.inserts()) {
         changes.addQuads(ids, ids.length / WIDTH);
       } else {
@@ -468,11 +486,16 @@ final class UpdateTransaction implements AutoCloseable {
   void encodeDocument(InputStream content, RdfSource source, Consumer<long[]> addQuads) {
     ParseBudget budget = options.createParseBudget();
     try {
-      if (changes.retainsAdds() || isDryRun) {
+      if (changes.retainsAdds() || (dryRun != null && !isGraphWrite)) {
         // Only the dictionary of this transaction keeps terms for later operations, or mints none.
         QuadEncoder encoder = new QuadEncoder(dictionary);
         RdfParser.parseDocument(
-            content, source, budget, batch -> addQuads.accept(encoder.encodeQuads(batch)));
+            content,
+            source,
+            budget,
+            batch ->
+                addQuads.accept(
+                    changes.nameNewGraphs(encoder.encodeQuads(batch), batch, cell -> cell)));
       } else {
         documentEncoder.encodeDocument(
             content,
@@ -511,12 +534,7 @@ final class UpdateTransaction implements AutoCloseable {
    * @param retry present if the caller can evaluate the request again
    */
   CompletableFuture<Long> commitChanges(@Nullable ConflictRetry retry) {
-    if (replacementCheck != null) {
-      replacementCheck.checkComplete();
-    }
-    if (provisionalQuads != null) {
-      addQuads(provisionalQuads.removeNewQuads());
-    }
+    finishDocuments();
     CompletableFuture<Long> commit =
         changes.isBulk()
             ? CompletableFuture.completedFuture(commitInBulk(retry))
@@ -529,6 +547,15 @@ final class UpdateTransaction implements AutoCloseable {
       commit.thenAcceptAsync(this::logCommit, Thread::startVirtualThread);
     }
     return keepSnapshotDuring(commit);
+  }
+
+  private void finishDocuments() {
+    if (replacementCheck != null) {
+      replacementCheck.checkComplete();
+    }
+    if (provisionalQuads != null) {
+      addQuads(provisionalQuads.removeNewQuads());
+    }
   }
 
   private CompletableFuture<Long> commitTransaction(
