@@ -21,7 +21,9 @@ from nodes import Client, LocalNode
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 SECTOR_BYTES = 512
 METRIC_PATTERN = re.compile(r"^nunatak_(.*) (\S+)$", re.MULTILINE)
-COUNTER_PATTERN = re.compile(r"\w+_(total|sum|count)(\{.*)?")
+COUNTER_PATTERN = re.compile(r"\w+_(total|sum|count|bucket)(\{.*)?")
+PHASE_METRIC = "commit_phase_seconds"
+PHASE_SAMPLE_INTERVAL_SECONDS = 10
 
 # Values by name, of which "time" is in epoch seconds. All but "free_bytes" only increase.
 Sample = dict[str, float]
@@ -185,7 +187,7 @@ def fetch_metrics(client: Client, node: LocalNode) -> MetricSample | None:
     values = {
         name: float(value)
         for name, value in METRIC_PATTERN.findall(text)
-        if "_bucket{" not in name and math.isfinite(float(value))
+        if ("_bucket{" not in name or name.startswith(PHASE_METRIC)) and math.isfinite(float(value))
     }
     return MetricSample(time.monotonic(), values)
 
@@ -214,10 +216,32 @@ def record_metrics(
                 )
             )
 
+    stop_event = threading.Event()
+    phase_samples: list[Sample] = []
+
+    def sample_phases() -> None:
+        """Adds the increases of the commit phases in each interval, with the time of its end."""
+        previous_samples = first_samples
+        while not stop_event.wait(PHASE_SAMPLE_INTERVAL_SECONDS):
+            samples = fetch_all()
+            for (first_id, first), (last_id, last) in zip(previous_samples, samples):
+                if first and last and first_id == last_id:
+                    increases = compare_metrics(first, last)["increases"].items()
+                    phase_samples.append(
+                        {name: value for name, value in increases if name.startswith(PHASE_METRIC)}
+                        | {"time": time.time()}
+                    )
+            previous_samples = samples
+
     first_samples = fetch_all()
+    thread = threading.Thread(target=sample_phases, daemon=True)
+    thread.start()
     try:
         yield
     finally:
+        stop_event.set()
+        thread.join()
+        result["phase_samples"] = phase_samples
         result["metrics"] = {
             str(node.address): compare_metrics(first, last)
             for node, (first_id, first), (last_id, last) in zip(nodes, first_samples, fetch_all())

@@ -4,13 +4,24 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from counters import Sample
+from counters import PHASE_METRIC, PHASE_SAMPLE_INTERVAL_SECONDS, Sample
 from results import CORE_USES, Step, compute_increases, divide, get_percentile, sum_by_key
 
 Table = list[list[str | float]]
 
 WINDOW_SECONDS = 10
 SLOWEST_NODE_COUNT = 3
+TABULATED_PHASES = (
+    "lookup",
+    "submission",
+    "replication",
+    "delivery",
+    "delivery_copies",
+    "delivery_markers",
+    "member_report",
+    "apply_queue",
+    "wal_sync",
+)
 
 # A node's part in a phase lasts from the first to the last 2% of its CPU time in it.
 PHASE_MARGIN = 0.02
@@ -187,6 +198,30 @@ def tabulate_windows(step: Step) -> Table:
             row
             + ["yes" if step.load and step.load["start"] < end and start < step.load["end"] else ""]
         )
+    return table
+
+
+def tabulate_commit_phases(step: Step) -> Table:
+    """The hosts' intervals begin at almost the same time, so each row has one of each node."""
+    samples = [
+        sample for result in step.results.values() for sample in result.get("phase_samples", [])
+    ]
+    origin = min((sample["time"] for sample in samples), default=0)
+    windows: defaultdict[int, list[Sample]] = defaultdict(list)
+    for sample in samples:
+        windows[round((sample["time"] - origin) / PHASE_SAMPLE_INTERVAL_SECONDS)].append(sample)
+    if len(windows) < 3 or not step.list_streams("commits"):
+        return []
+    table: Table = [["Commit phase from second, mean ms", *TABULATED_PHASES]]
+    for index, window in sorted(windows.items()):
+        totals = sum_by_key(item for sample in window for item in sample.items())
+        row: list[str | float] = [str(index * PHASE_SAMPLE_INTERVAL_SECONDS)]
+        for phase in TABULATED_PHASES:
+            seconds, count = (
+                totals[f'{PHASE_METRIC}_{kind}{{phase="{phase}"}}'] for kind in ("sum", "count")
+            )
+            row.append(divide(1000 * seconds, count))
+        table.append(row)
     return table
 
 

@@ -53,6 +53,7 @@ def format_step(step: Step) -> tuple[Column, str]:
         details.tabulate_load_phases(step),
         details.tabulate_receiving_nodes(step),
         details.tabulate_windows(step),
+        details.tabulate_commit_phases(step),
         details.tabulate_analytic_queries(step),
     ]
     texts = [format_table(table) for table in tables if table]

@@ -24,7 +24,16 @@ public interface CommitTimer {
     DELIVERY_DELEGATES,
     /** On a log voter, per batch: writing and fsyncing the log. */
     LOG_SYNC,
-    /** On any other node, per batch: from its arrival until the write-ahead log has fsynced it. */
+    /** On a relay, per batch: filtering and sending it for all members. */
+    RELAYING,
+    /** On a relay, per batch and member: from the batch's arrival until the member's report. */
+    MEMBER_REPORT,
+    /** On a node, per streamed batch: waiting for the apply loop. */
+    APPLY_QUEUE,
+    /**
+     * On a node outside the log, per batch: from its arrival until the write-ahead log has fsynced
+     * it.
+     */
     WAL_SYNC,
     /** On every node, per batch: applying it. */
     APPLY

@@ -53,6 +53,9 @@ public final class LogSubscription {
 
     /** Handles a response to the current position, unless it shows a failed or lagging source. */
     void handleResponse(LogFetch.Response response, long filterVersion);
+
+    /** Receives the time for which a streamed part has waited for the subscriber's loop. */
+    default void recordQueueDelay(long delayNanos) {}
   }
 
   /** One request. {@code leaderPosition} was committed before it began. */
@@ -105,7 +108,11 @@ public final class LogSubscription {
         streamMethods.push(),
         Runnable::run,
         part -> {
-          loop.execute(() -> handlePush(part));
+          long arrivalNanos = loop.getNanoTime();
+          loop.execute(() -> {
+            subscriber.recordQueueDelay(loop.getNanoTime() - arrivalNanos);
+            handlePush(part);
+          });
           return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
   }

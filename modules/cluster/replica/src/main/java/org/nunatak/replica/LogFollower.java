@@ -17,6 +17,7 @@ import org.nunatak.protocol.LogSubscription.Source;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.CommitTimer;
 
 /** Applies this node's part of the log, from its relay or a voter. Confined to the apply loop. */
 final class LogFollower implements LogSubscription.Subscriber {
@@ -157,6 +158,11 @@ final class LogFollower implements LogSubscription.Subscriber {
           throw HistoryGuard.createDivergence(context.getState().getPoint());
       default -> {}
     }
+  }
+
+  @Override
+  public void recordQueueDelay(long delayNanos) {
+    context.environment().getCommitTimer().recordPhase(CommitTimer.Phase.APPLY_QUEUE, delayNanos);
   }
 
   private void handleTentativeBatch(LogFetch.TentativeBatch tentative, long responseFilterVersion) {

@@ -39,6 +39,7 @@ final class LogRelay {
   private final RelayLog log;
   private final LogServer server;
   private final LogSubscription subscription;
+  private final RelayTimer timer;
   private boolean isRunning;
   private long lastResponseNanos;
   private long lastAssignedNanos;
@@ -49,7 +50,9 @@ final class LogRelay {
       Transport transport,
       LeaderTracker leaderTracker,
       Peer self,
-      Supplier<ClusterState> state) {
+      Supplier<ClusterState> state,
+      RelayTimer timer) {
+    this.timer = timer;
     this.loop = loop;
 
     this.leaderTracker = leaderTracker;
@@ -148,6 +151,10 @@ final class LogRelay {
         log.addEntries(convertEntries(tail.entries()), tail.committedPosition());
       }
       server.answerRequests();
+      LogEntry last = log.getLastReceivedEntry();
+      if (last != null) {
+        timer.recordBatch(last.position(), lastResponseNanos);
+      }
     }
 
     private static List<LogEntry> convertEntries(List<LogFetch.HashedEntry> entries) {

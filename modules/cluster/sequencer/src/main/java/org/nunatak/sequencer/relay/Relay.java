@@ -71,12 +71,20 @@ public final class Relay {
       LeaderTracker leaderTracker,
       Peer self,
       Supplier<ClusterState> state) {
-    LogRelay logRelay = new LogRelay(environment, loop, transport, leaderTracker, self, state);
+    RelayTimer timer = new RelayTimer(loop, environment.getCommitTimer());
+    LogRelay logRelay =
+        new LogRelay(environment, loop, transport, leaderTracker, self, state, timer);
     leaderTracker.addListener(_ -> logRelay.updateRole());
     long bootId = environment.getRandom().nextLong(Heartbeat.NOT_RELAYED + 1, Long.MAX_VALUE);
     Relay relay = new Relay(loop, transport, leaderTracker, self, state, bootId);
     transport.register(RelayMethods.FORWARD_HEARTBEAT, loop, relay::forwardHeartbeat);
-    transport.register(RelayMethods.FORWARD_PROGRESS, loop, relay::addReport);
+    transport.register(
+        RelayMethods.FORWARD_PROGRESS,
+        loop,
+        report -> {
+          timer.recordReport(report);
+          return relay.addReport(report);
+        });
     transport.register(RelayMethods.FORWARD_SUBMISSION, loop, relay::addSubmission);
   }
 
