@@ -6,6 +6,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 ## Storage
 
 - [Term IDs](term-ids.md)
+- [The cutoff of IRI templates](template-cutoff.md)
 - [The lexicon](lexicon.md)
 - [Storage format and compaction](storage-format.md)
 - [Seeks and scans](storage-seeks.md)

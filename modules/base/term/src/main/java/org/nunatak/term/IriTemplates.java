@@ -5,12 +5,20 @@ package org.nunatak.term;
  *
  * <p>To encode an IRI: {@link #findNumberStart}; if it is not negative, {@link #addTemplate}, get
  * that term's minted ID from shard 0, and call {@link #createId}. If that returns 0 the IRI is
- * minted as a whole. The rule is part of the disk format.
+ * minted as a whole, as it is after the cutoff ({@link #MIN_CUTOFF_INDEX}). The rule is part of the
+ * disk format.
  */
 public final class IriTemplates {
   /** Templates with a larger index are permanently "not templated". */
   public static final int MAX_TEMPLATE_COUNT = 1 << 18;
 
+  /**
+   * From this index on, a lexicon may have a marker among its templates. Later templates are then
+   * permanently "not templated" for the IRIs with a {@link #hasShortNumber short number}.
+   */
+  public static final int MIN_CUTOFF_INDEX = 4096;
+
+  private static final int MAX_SHORT_DIGIT_COUNT = 3;
   private static final int NUMBER_BITS = 40;
   private static final int MAX_DIGIT_COUNT = 12;
   private static final int MAX_PREFIX_LENGTH = 128;
@@ -56,6 +64,11 @@ public final class IriTemplates {
       }
     }
     return isTypeName(data, stemStart, numberStart) ? numberStart : -1;
+  }
+
+  /** Returns whether an IRI has so few digits that they may be a random part of an accession. */
+  public static boolean hasShortNumber(int numberStart, int end) {
+    return end - numberStart <= MAX_SHORT_DIGIT_COUNT;
   }
 
   /** Adds the template of the IRI term {@code data[start, end)} and returns its index. */

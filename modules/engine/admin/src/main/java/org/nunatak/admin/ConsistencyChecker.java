@@ -62,7 +62,7 @@ final class ConsistencyChecker {
     CheckReport run() {
       ClusterState cluster = reads.getGateway().getClusterState();
       long[] termCounts = countTermsOfLongestReplicas();
-      boolean allowsTemplatedIris = termCounts[0] > IriTemplates.MAX_TEMPLATE_COUNT;
+      boolean allowsTemplatedIris = termCounts[0] > IriTemplates.MIN_CUTOFF_INDEX;
       List<Runnable> tasks = new ArrayList<>();
       for (IndexOrder order : IndexOrder.values()) {
         for (Span span : reads.getRangeSpans(Keyspace.of(order))) {

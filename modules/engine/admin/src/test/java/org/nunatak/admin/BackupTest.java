@@ -246,7 +246,7 @@ class BackupTest {
   private static Node createIriWithOwnTemplate(int number) {
     StringBuilder iri = new StringBuilder("http://example.org/gene/");
     Integer.toString(number).chars().forEach(digit -> iri.append((char) (digit - '0' + 'g')));
-    return NodeFactory.createURI(iri + "1");
+    return NodeFactory.createURI(iri + "1000");
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

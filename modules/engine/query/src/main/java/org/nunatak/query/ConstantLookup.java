@@ -16,7 +16,6 @@ import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.fetch.QueryTrees;
 import org.nunatak.replica.LocalRead;
-import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
@@ -33,6 +32,7 @@ final class ConstantLookup {
 
   private final PreparedQuery query;
   private final TermBatch parameters;
+  private final TermResolver resolver;
 
   /** The ID of each constant operand, or 0 if this node does not know it. */
   private final long[] constants;
@@ -51,6 +51,7 @@ final class ConstantLookup {
   ConstantLookup(PreparedQuery query, TermBatch parameters, TermResolver resolver) {
     this.query = query;
     this.parameters = parameters;
+    this.resolver = resolver;
     long[] fixedIds = query.getFixedIds();
     constants =
         Longs.concat(
@@ -80,8 +81,7 @@ final class ConstantLookup {
   }
 
   private int addTerm(TermBatch terms, int index) {
-    canStartTrees &=
-        IriTemplates.findNumberStart(terms.data(), terms.getStart(index), terms.getEnd(index)) < 0;
+    canStartTrees &= !resolver.mayBeTemplated(terms, index);
     return indexesByTerm.computeIfAbsent(
         ByteBuffer.wrap(terms.copyTerm(index)), _ -> unknownTerms.addTerm(terms, index));
   }

@@ -64,6 +64,11 @@ public final class ClusterTermResolver implements TermResolver {
   }
 
   @Override
+  public boolean mayBeTemplated(TermBatch terms, int index) {
+    return encoder.mayBeTemplated(terms, index);
+  }
+
+  @Override
   public void cacheIds(TermBatch terms, long[] ids) {
     for (int index = 0; index < ids.length; index++) {
       if (ids[index] != TermIds.UNBOUND) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,21 @@ public final class TermEncoder {
   /** Most larger batches have too many unknown terms, and would be looked up twice. */
   private static final int KNOWN_TERM_LIMIT = 1_024;
 
+  /**
+   * The source of the IDs of one request.
+   *
+   * @param resolveMinted gives terms, as the lexicon stores them, their IDs or 0
+   * @param decideTemplates may apply the {@link TemplateCutoff} to the templates up to an index
+   */
+  private record IdSource(
+      Function<TermBatch, CompletableFuture<long[]>> resolveMinted,
+      LongFunction<CompletableFuture<Void>> decideTemplates) {}
+
   private final GatewayContext context;
   private final MintedTermReader reader;
   private final NewTermFinder finder;
   private final TermMinter minter;
+  private final TemplateCutoff cutoff;
   private final HotTermCache hotTerms = new HotTermCache();
 
   TermEncoder(GatewayContext context, MintedTermReader reader, NewTermFinder finder) {
@@ -36,6 +48,7 @@ public final class TermEncoder {
     this.finder = finder;
     this.reader = reader;
     minter = new TermMinter(context);
+    cutoff = new TemplateCutoff(context, reader, this::internMintedTerms);
   }
 
   public NewTermFinder getNewTermFinder() {
@@ -43,11 +56,22 @@ public final class TermEncoder {
   }
 
   CompletableFuture<long[]> findIds(TermBatch terms, long snapshot) {
-    return encodeTerms(terms, minted -> reader.findIds(minted, snapshot));
+    return encodeTerms(
+        terms, new IdSource(minted -> reader.findIds(minted, snapshot), cutoff::decideTemplates));
   }
 
   CompletableFuture<long[]> internTerms(TermBatch terms) {
-    return encodeTerms(terms, this::internMintedTerms);
+    IdSource source = new IdSource(this::internMintedTerms, cutoff::establishCutoff);
+    CompletableFuture<Void> templates = cutoff.internFirstTemplates(terms);
+    return templates.isDone()
+        ? templates.thenCompose(_ -> encodeTerms(terms, source))
+        : templates.thenComposeAsync(
+            _ -> encodeTerms(terms, source), context.environment().getIoExecutor());
+  }
+
+  /** Returns false if the ID of a term is certainly not that of a templated IRI. */
+  boolean mayBeTemplated(TermBatch terms, int index) {
+    return cutoff.findNumberStart(terms, index) >= 0;
   }
 
   /** Interns the IRIs with an unknown template, and the other unknown terms if they are many. */
@@ -97,17 +121,18 @@ public final class TermEncoder {
   long[] findKnownIds(TermBatch terms) {
     return encodeBatch(
             terms,
-            minted ->
-                CompletableFuture.completedFuture(hotTerms.findIds(minted, reader::findKnownIds)))
+            new IdSource(
+                minted ->
+                    CompletableFuture.completedFuture(
+                        hotTerms.findIds(minted, reader::findKnownIds)),
+                _ -> CompletableFuture.completedFuture(null)))
         .join();
   }
 
-  private static int[] listUnknownTemplatedIris(TermBatch terms, long[] ids) {
+  private int[] listUnknownTemplatedIris(TermBatch terms, long[] ids) {
     return IntStream.range(0, ids.length)
         .filter(index -> ids[index] == TermIds.UNBOUND)
-        .filter(index ->
-            IriTemplates.findNumberStart(terms.data(), terms.getStart(index), terms.getEnd(index))
-                >= 0)
+        .filter(index -> mayBeTemplated(terms, index))
         .toArray();
   }
 
@@ -123,10 +148,9 @@ public final class TermEncoder {
   }
 
   /** Encodes the long terms after the others, and one at a time. */
-  private CompletableFuture<long[]> encodeTerms(
-      TermBatch terms, Function<TermBatch, CompletableFuture<long[]>> resolveMinted) {
+  private CompletableFuture<long[]> encodeTerms(TermBatch terms, IdSource source) {
     if (terms.getCount() == 1 || !terms.hasLongTerm()) {
-      return encodeBatch(terms, resolveMinted);
+      return encodeBatch(terms, source);
     }
     CompletableFuture<long[]> result =
         resolveInto(
@@ -135,12 +159,12 @@ public final class TermEncoder {
             IntStream.range(0, terms.getCount())
                 .filter(index -> !terms.isLongTerm(index))
                 .toArray(),
-            shortTerms -> encodeBatch(shortTerms, resolveMinted));
+            shortTerms -> encodeBatch(shortTerms, source));
     for (int index : IntStream.range(0, terms.getCount()).filter(terms::isLongTerm).toArray()) {
       result =
           result.thenComposeAsync(
               ids ->
-                  encodeBatch(terms.viewTerm(index), resolveMinted)
+                  encodeBatch(terms.viewTerm(index), source)
                       .thenApply(termIds -> {
                         ids[index] = termIds[0];
                         return ids;
@@ -150,9 +174,8 @@ public final class TermEncoder {
     return result;
   }
 
-  /** Passes a copy to {@code resolveMinted}, whose messages may outlive the caller's buffer. */
-  private static CompletableFuture<long[]> encodeBatch(
-      TermBatch terms, Function<TermBatch, CompletableFuture<long[]>> resolveMinted) {
+  /** Passes a copy to {@code source}, whose messages may outlive the caller's buffer. */
+  private CompletableFuture<long[]> encodeBatch(TermBatch terms, IdSource source) {
     byte[] data = terms.data();
     long[] ids = new long[terms.getCount()];
     int[] numberStarts = new int[ids.length];
@@ -164,7 +187,7 @@ public final class TermEncoder {
       ids[index] = InlineLiterals.encode(data, start, end);
       if (ids[index] == TermIds.UNBOUND) {
         indexes.add(index);
-        numberStarts[index] = IriTemplates.findNumberStart(data, start, end);
+        numberStarts[index] = cutoff.findNumberStart(terms, index);
         if (numberStarts[index] >= 0) {
           IriTemplates.addTemplate(minted, data, start, numberStarts[index], end);
         } else {
@@ -175,25 +198,63 @@ public final class TermEncoder {
     if (indexes.isEmpty()) {
       return CompletableFuture.completedFuture(ids);
     }
-    return resolveMinted
+    return source
+        .resolveMinted
         .apply(minted.buildView())
         .thenCompose(mintedIds -> {
-          IntArrayList untemplated = new IntArrayList();
+          long lastTemplateIndex = 0;
           for (int element = 0; element < mintedIds.length; element++) {
             int index = indexes.getInt(element);
-            long id = mintedIds[element];
-            if (numberStarts[index] >= 0 && id != TermIds.UNBOUND) {
-              id = IriTemplates.createId(id, data, numberStarts[index], terms.getEnd(index));
-              if (id == TermIds.UNBOUND) {
-                untemplated.add(index);
-              }
+            ids[index] = mintedIds[element];
+            long templateIndex = TermIds.getCounter(ids[index]);
+            if (numberStarts[index] >= 0
+                && IriTemplates.hasShortNumber(numberStarts[index], terms.getEnd(index))
+                && templateIndex < IriTemplates.MAX_TEMPLATE_COUNT) {
+              lastTemplateIndex = Math.max(lastTemplateIndex, templateIndex);
             }
-            ids[index] = id;
           }
-          return untemplated.isEmpty()
+          return source.decideTemplates.apply(lastTemplateIndex);
+        })
+        .thenCompose(_ -> {
+          int[] untemplated = applyTemplates(terms, indexes, numberStarts, ids);
+          return untemplated.length == 0
               ? CompletableFuture.completedFuture(ids)
-              : resolveInto(ids, terms, untemplated.toIntArray(), resolveMinted);
+              : resolveInto(ids, terms, untemplated, source.resolveMinted);
         });
+  }
+
+  /**
+   * Replaces the IDs of templates in {@code ids} by those of their IRIs, or by 0. Returns the
+   * indexes of the IRIs that can only be minted whole.
+   */
+  private int[] applyTemplates(
+      TermBatch terms, IntArrayList indexes, int[] numberStarts, long[] ids) {
+    IntArrayList untemplated = new IntArrayList(0);
+    for (int element = 0; element < indexes.size(); element++) {
+      int index = indexes.getInt(element);
+      if (numberStarts[index] < 0) {
+        continue;
+      }
+      long templateId = ids[index];
+      long templateIndex = TermIds.getCounter(templateId);
+      int end = terms.getEnd(index);
+      boolean isShort = IriTemplates.hasShortNumber(numberStarts[index], end);
+      ids[index] = TermIds.UNBOUND;
+      if (templateId == TermIds.UNBOUND) {
+        // After the cutoff, such an IRI is minted without its template.
+        if (isShort) {
+          untemplated.add(index);
+        }
+      } else if (!isShort || cutoff.isDecided(templateIndex)) {
+        if (!isShort || cutoff.allowsShortNumbers(templateIndex)) {
+          ids[index] = IriTemplates.createId(templateId, terms.data(), numberStarts[index], end);
+        }
+        if (ids[index] == TermIds.UNBOUND) {
+          untemplated.add(index);
+        }
+      }
+    }
+    return untemplated.toIntArray();
   }
 
   CompletableFuture<long[]> internMintedTerms(TermBatch terms) {

@@ -15,6 +15,9 @@ public interface TermResolver {
   /** Returns the IDs that need no message, and 0 for the other terms. */
   long[] findKnownIds(TermBatch terms);
 
+  /** Returns false if the term at {@code index} is certainly no templated IRI. */
+  boolean mayBeTemplated(TermBatch terms, int index);
+
   /**
    * Caches the IDs that replicas have returned for minted {@code terms}, except those that are 0.
    */

@@ -198,7 +198,8 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
           namedSnapshots,
           plan.accessRules(),
           plan.shapeBindings(),
-          plan.hasLaterCatalog() || namedSnapshots.size() < plan.names().size());
+          plan.hasLaterCatalog() || namedSnapshots.size() < plan.names().size(),
+          reads.getGateway().getTransport().getClusterVersion().getActiveVersion() >= 6);
     }
 
     /** Each snapshot shares the unchanged segments of the next later one. */

@@ -24,6 +24,8 @@ import org.nunatak.runtime.Since;
  * @param namedSnapshots oldest first
  * @param hasLaterCatalog whether the roles or the names, which are those of the backup's start, may
  *     differ from those at {@code snapshot}
+ * @param mayHaveTemplateCutoff makes earlier releases refuse the backup, since they would not find
+ *     the IRIs that were minted after that cutoff
  */
 record Manifest(
     long clusterId,
@@ -36,7 +38,8 @@ record Manifest(
     List<NamedContents> namedSnapshots,
     AccessRules accessRules,
     List<ShapeRules.Binding> shapeBindings,
-    @Since(5) boolean hasLaterCatalog) {
+    @Since(5) boolean hasLaterCatalog,
+    @Since(6) boolean mayHaveTemplateCutoff) {
   static final ObjectFormat<Manifest> FORMAT =
       new ObjectFormat<>(new FileFormat("backup-manifest", 2), Codecs.of(Manifest.class));
 

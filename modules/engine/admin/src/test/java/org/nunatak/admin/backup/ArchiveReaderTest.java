@@ -348,6 +348,7 @@ final class ArchiveReaderTest {
             List.of(),
             AccessRules.EMPTY,
             List.of(),
+            false,
             false));
   }
 
