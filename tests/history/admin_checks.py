@@ -102,6 +102,12 @@ def explains_rows(history: History, query: Query, role: Role | None) -> bool:
     return not compare_rows(query, View(history.store, query.exchange.timestamp, role.read_graphs))
 
 
+def find_evaluation_start(write: Write, attempt: Exchange) -> float:
+    """A retry with a key may return the outcome of an earlier attempt, unless that left none."""
+    attempts = write.attempts if write.key else [attempt]
+    return min(each.start for each in attempts if each.is_unknown() or not each.is_transient())
+
+
 def list_role_observations(history: History, user: str) -> list[Observation[Role | None]]:
     observations: list[Observation[Role | None]] = []
     for read in history.select_requests(RoleRead):
@@ -121,10 +127,9 @@ def list_role_observations(history: History, user: str) -> list[Observation[Role
             observations.append(Observation(query.exchange, partial(explains_rows, history, query)))
     for write in history.select_requests(Write):
         if write.user == user and write.marker:
-            # A retry with a key may return the outcome of any earlier attempt.
             observations += [
                 Observation(
-                    replace(each, start=write.attempts[0].start) if write.key else each,
+                    replace(each, start=find_evaluation_start(write, each)),
                     partial(has_write_grant, write.marker[3], each.is_successful()),
                 )
                 for each in write.attempts

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import TypeVar
 
+from admin_checks import REVOCATION_MESSAGE
 from model import SHAPED_GRAPH
 from record import (
     ADMIN_USER,
@@ -101,6 +102,11 @@ def add_retry_with_other_outcome(record: Record) -> None:
     attempts.append(replace(attempts[0], timestamp=attempts[0].timestamp + 1))
 
 
+def commit_after_forbidden_attempt(record: Record) -> None:
+    attempts = select_write(record, "restricted").attempts
+    attempts.insert(0, replace(attempts[0], status=403, timestamp=0, body=REVOCATION_MESSAGE))
+
+
 def refuse_applied_update(record: Record) -> None:
     for attempt in select_write(record, "increment").attempts:
         attempt.status = 503
@@ -174,6 +180,7 @@ PLANTERS: list[Callable[[Record], None]] = [
     shift_time,
     negate_condition,
     add_retry_with_other_outcome,
+    commit_after_forbidden_attempt,
     refuse_applied_update,
     refuse_one_loader,
     change_counts,

@@ -6,6 +6,7 @@ from collections import defaultdict
 
 from history import History, find_difference, parse_patch, parse_time
 from model import ALL_GRAPHS, Quad, View, add_inferred_quads, normalize_term, parse_nquads
+from parallel import map_in_processes
 from record import (
     ADMIN_USER,
     NAME_PREFIX,
@@ -49,16 +50,21 @@ class ReadChecker:
     def check_reads(self) -> None:
         history = self._history
         self._check_names()
-        for read in history.select_requests(Read):
+        reads = history.select_requests(Read)
+        for read, result_error in zip(reads, map_in_processes(self._find_result_error, reads)):
             error = self._find_status_error(read)
-            if read.exchange.is_successful() and read.exchange.timestamp <= history.last_timestamp:
-                error = error or self._find_snapshot_error(read) or self._find_result_error(read)
+            if self._has_known_result(read):
+                error = error or self._find_snapshot_error(read) or result_error
             if error:
                 history.report_violation(f"{type(read).__name__} {error}: {read.exchange}")
         for dump in history.record.dumps:
             expected = history.open_view(dump.timestamp).list_graph(dump.graph)
             if difference := find_difference(parse_nquads(dump.text), expected):
                 history.report_violation(f"{dump.description} at {dump.timestamp}: {difference}")
+
+    def _has_known_result(self, read: Read) -> bool:
+        exchange = read.exchange
+        return exchange.is_successful() and exchange.timestamp <= self._history.last_timestamp
 
     def _check_names(self) -> None:
         history = self._history
@@ -137,6 +143,8 @@ class ReadChecker:
         return None
 
     def _find_result_error(self, read: Read) -> str | None:
+        if not self._has_known_result(read):
+            return None
         history, body = self._history, read.exchange.body
         view = history.open_view(read.exchange.timestamp)
         if isinstance(read, Query) and read.user == ADMIN_USER:

@@ -147,7 +147,7 @@ class WriteChecker:
         outcomes = {
             (200 if attempt.status == 204 else attempt.status, attempt.timestamp)
             for attempt in attempts
-            if attempt.is_successful() or attempt.status in (409, 410, 422)
+            if attempt.is_successful() or attempt.status in (403, 409, 410, 422)
         }
         if max(each.start for each in attempts) - write.get_start() < history.settings.retention:
             if len(commits) > 1:
