@@ -12,6 +12,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.Random;
+import org.apache.jena.sparql.core.DatasetGraph;
+import org.apache.jena.sparql.core.DatasetGraphFactory;
+import org.apache.jena.sparql.exec.QueryExec;
+import org.apache.jena.sparql.exec.UpdateExec;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +64,38 @@ class UpdateTest {
     cluster.runUpdate(update);
     assertThat(cluster.selectLines("SELECT ?s { ?s :source ?g }"))
         .containsExactlyInAnyOrder(expectedSubjects.split(" ", -1));
+  }
+
+  /** Each operation reads the changes of many earlier ones, which are in several sorted runs. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void manyOperationsAgreeWithJena(int seed) {
+    Random random = new Random(seed);
+    List<String> templates =
+        List.of(
+            "INSERT DATA { :s%1$d :p :s%2$d . :s%2$d :p :s%3$d }",
+            "DELETE DATA { :s%d :p :s%d }",
+            "DELETE WHERE { ?s :p :s%d }",
+            "DELETE { :s%1$d :p ?o } INSERT { ?o :p :s%2$d } WHERE { :s%1$d :p ?o }",
+            "INSERT { :s%d :p ?o } WHERE { :s%d :p/:p ?o }",
+            "INSERT { :log :count%4$d ?n } WHERE { SELECT (COUNT(*) AS ?n) { ?s :p ?o } }");
+    DatasetGraph expected = DatasetGraphFactory.create();
+    for (int requestIndex = 0; requestIndex < 2; requestIndex++) {
+      String update =
+          IntStream.range(0, 400)
+              .mapToObj(index ->
+                  templates
+                      .get(random.nextBoolean() ? 0 : random.nextInt(templates.size()))
+                      .formatted(random.nextInt(20), random.nextInt(20), random.nextInt(20), index))
+              .collect(Collectors.joining(" ; "));
+      cluster.runUpdate(update);
+      UpdateExec.dataset(expected).update(TestCluster.PREFIXES + update).execute();
+    }
+
+    String query = "SELECT * { ?s ?p ?o }";
+    assertThat(cluster.selectRows(query, TestCluster.createOptions()).stream())
+        .containsExactlyInAnyOrderElementsOf(
+            QueryExec.dataset(expected).query(query).select().stream().toList());
   }
 
   @Test

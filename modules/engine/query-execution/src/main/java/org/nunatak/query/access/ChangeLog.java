@@ -2,7 +2,9 @@ package org.nunatak.query.access;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.RowStore;
@@ -18,8 +20,14 @@ public final class ChangeLog implements AutoCloseable {
   /** The rows that are sorted on the heap at once. */
   private static final int RUN_ROW_COUNT = 1 << 15;
 
-  /** The net changes of the first {@code logRowCount} rows. */
-  private record Index(SortedChanges changes, int logRowCount) {}
+  /** Each run is this many times larger than the next, so a row is merged only a few times. */
+  private static final int RUN_SIZE_RATIO = 4;
+
+  /** The net changes of the first {@code logRowCount} rows, in runs of consecutive rows. */
+  private static final class Index {
+    final List<SortedChanges> runs = new ArrayList<>();
+    int logRowCount;
+  }
 
   private final QueryMemory memory;
   private final RowStore rows;
@@ -37,8 +45,13 @@ public final class ChangeLog implements AutoCloseable {
       return includesAdds;
     }
 
+    /** Merges all runs, which invalidates the cursors of {@code order}. */
     public SortedChanges getChanges(IndexOrder order) {
-      return updateIndex(order, rowCount);
+      return updateIndex(order, rowCount, 1).getFirst();
+    }
+
+    ChangeCursor openCursor(IndexOrder order) {
+      return new ChangeCursor(updateIndex(order, rowCount, Integer.MAX_VALUE));
     }
   }
 
@@ -67,24 +80,25 @@ public final class ChangeLog implements AutoCloseable {
     return new Overlay();
   }
 
-  private synchronized SortedChanges updateIndex(IndexOrder order, int rowCount) {
-    Index index =
-        indexesByOrder.computeIfAbsent(
-            order, _ -> new Index(sortRows(order, 0, rowCount), rowCount));
+  /** Returns the runs of the first {@code rowCount} rows, merged to at most {@code maxRunCount}. */
+  private synchronized List<SortedChanges> updateIndex(IndexOrder order, int rowCount, int maxRunCount) {
+    Index index = indexesByOrder.computeIfAbsent(order, _ -> new Index());
     checkState(
-        index.logRowCount() <= rowCount,
+        index.logRowCount <= rowCount,
         "an overlay of %s rows is read after one of %s",
         rowCount,
-        index.logRowCount());
-    if (index.logRowCount() < rowCount) {
-      index =
-          new Index(
-              SortedChanges.mergeChanges(
-                  memory, index.changes(), sortRows(order, index.logRowCount(), rowCount)),
-              rowCount);
-      indexesByOrder.put(order, index);
+        index.logRowCount);
+    List<SortedChanges> runs = index.runs;
+    if (index.logRowCount < rowCount || runs.isEmpty()) {
+      runs.add(sortRows(order, index.logRowCount, rowCount));
+      index.logRowCount = rowCount;
     }
-    return index.changes();
+    while (runs.size() > maxRunCount
+        || (runs.size() > 1
+            && runs.get(runs.size() - 2).getRowCount() / RUN_SIZE_RATIO < runs.getLast().getRowCount())) {
+      runs.add(SortedChanges.mergeChanges(memory, runs.removeLast(), runs.removeLast()));
+    }
+    return List.copyOf(runs);
   }
 
   private SortedChanges sortRows(IndexOrder order, int startRow, int endRow) {
@@ -111,6 +125,6 @@ public final class ChangeLog implements AutoCloseable {
   @Override
   public synchronized void close() {
     rows.close();
-    indexesByOrder.values().forEach(index -> index.changes().close());
+    indexesByOrder.values().forEach(index -> index.runs.forEach(SortedChanges::close));
   }
 }

@@ -24,7 +24,7 @@ public final class OverlaySource implements StatementSource {
 
   @Override
   public RowReader openReader(IndexOrder order) {
-    return new OverlayReader(base.openReader(order), overlay.getChanges(order));
+    return new OverlayReader(base.openReader(order), overlay.openCursor(order));
   }
 
   @Override
@@ -51,7 +51,7 @@ public final class OverlaySource implements StatementSource {
     private static final int BASE_READ_ROW_COUNT = 256;
 
     private final RowReader base;
-    private final SortedChanges changes;
+    private final ChangeCursor changes;
     private final ArrayDeque<KeyRow> baseRows = new ArrayDeque<>();
     private Prefixes prefixes = Prefixes.EMPTY_PREFIX;
     private boolean hasMoreBaseRows;
@@ -59,16 +59,10 @@ public final class OverlaySource implements StatementSource {
     /** The intervals of the current read, or null if it reads {@link #prefixes}. */
     private @Nullable List<KeyInterval> intervals;
 
-    /**
-     * The current interval or prefix, whose unread changes are those from changeRow to
-     * changeEndRow.
-     */
+    /** The interval or prefix that {@link #changes} reads. */
     private int intervalIndex;
 
-    private int changeRow;
-    private int changeEndRow;
-
-    OverlayReader(RowReader base, SortedChanges changes) {
+    OverlayReader(RowReader base, ChangeCursor changes) {
       this.base = base;
       this.changes = changes;
     }
@@ -102,7 +96,7 @@ public final class OverlaySource implements StatementSource {
       prefixes = newPrefixes;
       intervals = newIntervals;
       intervalIndex = firstIndex - 1;
-      changeRow = changeEndRow;
+      changes.clearInterval();
       baseRows.clear();
       hasMoreBaseRows = true;
     }
@@ -113,10 +107,10 @@ public final class OverlaySource implements StatementSource {
         while (baseRows.isEmpty() && hasMoreBaseRows) {
           readBaseRows();
         }
-        if (!seekChange()) {
+        Key key = seekChange();
+        if (key == null) {
           return baseRows.pollFirst();
         }
-        Key key = changes.getKey(changeRow);
         int comparison = baseRows.isEmpty() ? -1 : key.compareTo(baseRows.getFirst().key());
         if (comparison > 0) {
           return baseRows.removeFirst();
@@ -124,23 +118,24 @@ public final class OverlaySource implements StatementSource {
         if (comparison == 0) {
           baseRows.removeFirst();
         }
-        if (changes.isAdded(changeRow++)) {
+        boolean isAdded = changes.isAdded();
+        changes.readNextChange();
+        if (isAdded) {
           return new KeyRow(key, intervals == null ? intervalIndex : 0);
         }
       }
     }
 
-    /** Moves to the next interval with an unread change, or returns false. */
-    private boolean seekChange() {
+    /** Returns the key of the next unread change in any interval, or null. */
+    private @Nullable Key seekChange() {
       int intervalCount = intervals == null ? prefixes.count() : intervals.size();
-      while (changeRow >= changeEndRow && intervalIndex + 1 < intervalCount) {
+      while (changes.getKey() == null && intervalIndex + 1 < intervalCount) {
         intervalIndex++;
         KeyInterval interval =
             intervals == null ? prefixes.getInterval(intervalIndex) : intervals.get(intervalIndex);
-        changeRow = changes.findRow(interval.start());
-        changeEndRow = changes.findRow(interval.end());
+        changes.seekInterval(interval);
       }
-      return changeRow < changeEndRow;
+      return changes.getKey();
     }
 
     private void readBaseRows() {

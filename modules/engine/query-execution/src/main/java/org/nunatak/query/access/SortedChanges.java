@@ -70,7 +70,7 @@ public final class SortedChanges implements AutoCloseable {
     }
   }
 
-  private static long combineVersions(long first, long second) {
+  static long combineVersions(long first, long second) {
     return Math.max(first, second) | ((first | second) & RETRACTED_BIT);
   }
 
@@ -91,7 +91,11 @@ public final class SortedChanges implements AutoCloseable {
 
   /** Returns whether the quad is present after all operations. */
   public boolean isAdded(int row) {
-    return (getVersion(row) & ADDED_BIT) != 0;
+    return isAddedVersion(getVersion(row));
+  }
+
+  static boolean isAddedVersion(long version) {
+    return (version & ADDED_BIT) != 0;
   }
 
   /** Returns whether any operation has retracted the quad, even if it was added again. */
@@ -114,7 +118,7 @@ public final class SortedChanges implements AutoCloseable {
     return low;
   }
 
-  private long getVersion(int row) {
+  long getVersion(int row) {
     return rows.getValue(row, WIDTH);
   }
 

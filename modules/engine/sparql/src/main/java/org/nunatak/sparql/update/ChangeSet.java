@@ -88,7 +88,7 @@ final class ChangeSet implements AutoCloseable {
    */
   private @Nullable ChangeLog log;
 
-  /** The copy of {@link #adds} and {@link #retractions} that the last overlay reads. */
+  /** Follows {@link #adds} and {@link #retractions} from the first overlay of them on. */
   private @Nullable ChangeLog heapCopy;
 
   private @Nullable BulkWriter bulkWriter;
@@ -194,6 +194,9 @@ final class ChangeSet implements AutoCloseable {
     for (int offset = 0; offset < quadCount * WIDTH; offset += WIDTH) {
       adds.put(new Quad(ids, offset), operationIndex);
     }
+    if (heapCopy != null) {
+      heapCopy.appendQuads(ids, quadCount, operationIndex, true);
+    }
   }
 
   /** Returns whether {@link #deferQuads} may take {@code quadCount} quads with {@code terms}. */
@@ -245,6 +248,8 @@ final class ChangeSet implements AutoCloseable {
     }
     if (spills) {
       getBulkWriter().retractQuads(ids, quadCount);
+    } else if (heapCopy != null) {
+      heapCopy.appendQuads(ids, quadCount, operationIndex, false);
     }
     for (int offset = 0;
         offset < quadCount * WIDTH && !(spills && adds.isEmpty());
@@ -269,10 +274,12 @@ final class ChangeSet implements AutoCloseable {
 
   /** Returns the changes that later operations need, or null if there is none. */
   ChangeLog.@Nullable Overlay createOverlay() {
-    if (heapCopy != null) {
+    if (heapCopy != null && log != null) {
       heapCopy.close();
+      heapCopy = null;
+    } else if (heapCopy == null && !(adds.isEmpty() && retractions.isEmpty())) {
+      heapCopy = copyHeapChanges();
     }
-    heapCopy = adds.isEmpty() && retractions.isEmpty() ? null : copyHeapChanges();
     ChangeLog changes = log != null ? log : heapCopy;
     return changes == null ? null : changes.createOverlay();
   }
