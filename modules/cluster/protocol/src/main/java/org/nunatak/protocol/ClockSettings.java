@@ -42,6 +42,10 @@ public record ClockSettings(
    */
   public record Setting(
       long offsetMillis, long lastPosition, long endMillis, long stepMillis, boolean isRepeated) {
+    public Setting shiftOffset(long shiftMillis) {
+      return new Setting(offsetMillis + shiftMillis, lastPosition, endMillis, stepMillis, isRepeated);
+    }
+
     public Setting withRepetition() {
       return new Setting(offsetMillis, lastPosition, endMillis, stepMillis, true);
     }

@@ -91,17 +91,30 @@ final class ClockSteps {
     return expectedMillis;
   }
 
-  /** Removes the settings of the previous boot's hardware clocks, and the monotonic clocks. */
+  /**
+   * Removes the settings of the previous boot's hardware clocks, and the monotonic clocks. The
+   * monotonic time has kept the error of those hardware clocks, so the offsets of all settings
+   * before them change by the step that corrected it.
+   */
   private void recordReboot(long nowMillis) {
-    List<Setting> earlierSettings = new ArrayList<>(settings.earlierSettings());
-    earlierSettings.removeIf(setting ->
-        !setting.isRepeated()
-            && Math.abs(setting.stepMillis()) <= EXPIRING_STEP_LIMIT_MILLIS
-            && setting.endMillis() >= settings.rebootMillis()
-            && setting.endMillis() <= settings.rebootMillis() + BOOT_DURATION_MILLIS);
+    List<Setting> earlierSettings = new ArrayList<>();
+    for (Setting setting : settings.earlierSettings()) {
+      if (isBootCorrection(setting)) {
+        earlierSettings.replaceAll(earlier -> earlier.shiftOffset(setting.stepMillis()));
+      } else {
+        earlierSettings.add(setting);
+      }
+    }
     settings =
         new ClockSettings(
             settings.offsetMillis(), List.copyOf(earlierSettings), List.of(), nowMillis);
+  }
+
+  private boolean isBootCorrection(Setting setting) {
+    return !setting.isRepeated()
+        && Math.abs(setting.stepMillis()) <= EXPIRING_STEP_LIMIT_MILLIS
+        && setting.endMillis() >= settings.rebootMillis()
+        && setting.endMillis() <= settings.rebootMillis() + BOOT_DURATION_MILLIS;
   }
 
   /** Records the voters' monotonic clocks that are new, or have drifted. */

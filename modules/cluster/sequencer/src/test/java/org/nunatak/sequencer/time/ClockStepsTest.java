@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.protocol.ClockSettings;
 import org.nunatak.protocol.ClockSettings.MonotonicClock;
 
@@ -46,6 +47,24 @@ final class ClockStepsTest {
     stepClock(-stepSeconds);
 
     assertThat(steps.removeRevertedSteps().isPresent()).isEqualTo(isReverted);
+  }
+
+  /** At each of three boots, the hardware clock is 3 s ahead, and is corrected. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctionsAfterBootsNeitherImitateNorHideAReturn(boolean returns) {
+    trueMillis += Duration.ofMinutes(20).toMillis();
+    stepClock(6);
+    for (int index = 0; index < 3; index++) {
+      errorMillis += 3000;
+      rebootMachine();
+      stepClock(-3);
+      assertThat(steps.removeRevertedSteps()).isEmpty();
+    }
+    rebootMachine();
+    stepClock(returns ? -6 : 0);
+
+    assertThat(steps.removeRevertedSteps().isPresent()).isEqualTo(returns);
   }
 
   @Test

@@ -1,7 +1,4 @@
-"""Corrections after several reboots whose sum cancels an earlier step count as its return.
-
-The right times since that step get 400.
-"""
+"""Corrections after several reboots whose sum cancels an earlier step are not its return."""
 
 import time
 
