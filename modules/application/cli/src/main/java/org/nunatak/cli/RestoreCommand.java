@@ -2,6 +2,9 @@ package org.nunatak.cli;
 
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.nunatak.runtime.CorruptDataException;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +93,7 @@ final class RestoreCommand implements Callable<Integer> {
       directory.verifyLaterCommits(number);
     }
     RestoreReport report;
+    AtomicReference<@Nullable CorruptDataException> damage = new AtomicReference<>();
     try (ProgressLine progress = new ProgressLine()) {
       LongConsumer showProgress =
           byteCount -> progress.showText("Sent " + Units.formatSize(byteCount));
@@ -100,16 +104,27 @@ final class RestoreCommand implements Callable<Integer> {
               .setHeader(RoleDigests.HEADER, roleDigests)
               .setBody(
                   "application/octet-stream",
-                  output ->
+                  output -> {
+                    try {
                       directory.writeRestoreStream(
                           number,
                           /* includesNamedSnapshots= */ graphs.isEmpty(),
                           output,
-                          showProgress));
-      report =
-          WriteRequests.sendWrite(
-              () -> request.sendForJson(RestoreReport.class),
-              "Check the data before you restore again.");
+                          showProgress);
+                    } catch (CorruptDataException failure) {
+                      // The node refuses a stream without its last frame, and ends its job first.
+                      // After a closed connection, that job could still refuse the next restore.
+                      damage.set(failure);
+                    }
+                  });
+      try {
+        report =
+            WriteRequests.sendWrite(
+                () -> request.sendForJson(RestoreReport.class),
+                "Check the data before you restore again.");
+      } catch (CommandException refusal) {
+        throw Objects.requireNonNullElse(damage.get(), refusal);
+      }
     }
     System.out.printf(
         Locale.ROOT,

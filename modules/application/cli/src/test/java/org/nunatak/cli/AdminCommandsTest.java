@@ -81,6 +81,7 @@ class AdminCommandsTest {
         truncate -s 20 damaged/2/*.data
         """);
     assertThat(program.runFailing("bin/nunatak restore damaged")).contains(".data is truncated");
+    assertThat(program.runSuccessfully("curl -s $NUNATAK_ENDPOINT/jobs")).contains("\"failed\"");
     assertThat(
             program.runSuccessfully(
                 """
