@@ -58,7 +58,8 @@ final class StatementFinder {
               LINE_START + "%1$s%2$s(?:%1$s|a\\b)%2$s%3$s".formatted(QUALIFIED_NAME, GAP, TERM),
               // The subject is a list. An adjacent bare colon or tag is likelier Python or HTML.
               // A string is no class, so `(1) a "text"` is prose.
-              "\\)(?!\\h*+a\\h*+\")(?:(?![:<])|(?=%s))%s%s"
+              // No token ends in an unescaped percent sign, so `(12%)` is no list.
+              "(?<![^\\\\]%%)\\)(?!\\h*+a\\h*+\")(?:(?![:<])|(?=%s))%s%s"
                   .formatted(QUALIFIED_NAME, GAP, PROPERTY)));
 
   private StatementFinder() {}

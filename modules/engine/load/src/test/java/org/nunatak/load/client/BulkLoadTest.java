@@ -2,8 +2,12 @@ package org.nunatak.load.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.DURATION;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
+import java.time.Duration;
+import org.nunatak.protocol.LeaderMethods;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -232,14 +236,21 @@ class BulkLoadTest {
         new Transaction(
             null, "editor", 0, quads.subList(0, 4).toLongArray(), new long[0], TermBatch.EMPTY);
     List<CompletableFuture<Long>> edits = new CopyOnWriteArrayList<>();
+    Stopwatch holdTime = Stopwatch.createUnstarted();
+    CompletableFuture<Duration> editDelay = new CompletableFuture<>();
     cluster.setRequestListener((_, methodName) -> {
-      if (methodName.equals(LoadMethods.RETRACT_GRAPHS.name())) {
+      if (methodName.equals(LoadMethods.RESERVE_GRAPHS.name())) {
+        holdTime.start();
+      } else if (methodName.equals(LoadMethods.RETRACT_GRAPHS.name())) {
         if (edits.isEmpty()) {
           loadText(
               createOptions(false, null, null),
               toDocument(createStatements(200, 201 + Transaction.QUAD_LIMIT)));
         }
         edits.add(gateway.commit(rewrite, Deadline.createUnlimited()));
+        if (holdTime.isRunning()) {
+          Futures.forward(edits.getLast().thenApply(_ -> holdTime.elapsed()), editDelay);
+        }
         // The second edit waits for the load, and would otherwise commit within this time.
         edits.getFirst().join();
         edits.getLast().copy().completeOnTimeout(0L, 300, TimeUnit.MILLISECONDS).join();
@@ -249,9 +260,14 @@ class BulkLoadTest {
     long timestamp =
         loadText(createOptions(true, null, null), toDocument(createStatements(0, 200))).timestamp();
 
-    assertThat(
-            edits.stream().map(edit -> gateway.getTimelines().toTimestamp(edit.join()) < timestamp))
-        .containsExactly(true, false);
+    assertThat(edits).hasSize(2);
+    assertThat(gateway.getTimelines().toTimestamp(edits.getFirst().join())).isLessThan(timestamp);
+    if (gateway.getTimelines().toTimestamp(edits.getLast().join()) < timestamp) {
+      // On a starved machine, the second attempt outlasts its reservation.
+      assertThat(editDelay)
+          .succeedsWithin(Duration.ofSeconds(10), DURATION)
+          .isGreaterThanOrEqualTo(LeaderMethods.ReservationRequest.COMMIT_HOLD_LIMIT);
+    }
     assertGraphEquals(1, createStatements(0, 200));
     assertThat(warnings).singleElement().asString().contains("loading again");
   }

@@ -98,6 +98,7 @@ class InputFilesTest {
           LICENSE.txt|x
           CITATION.cff|citation: title: "A"
           COPYING|(1) assert copyright on the software
+          aria2.log|[#2089b0 12MiB/100MiB(12%) CN:1 DL:3MiB]
           SHA256SUMS|0123abcd  a.nt
           ontology.owl.html|<html>
           load.nt.log|x
@@ -127,6 +128,7 @@ class InputFilesTest {
           b.graph|A title|1|(1 2) a "text" .
           b.graph|A title|1|(1 2)u:p u:o .
           b.graph|A title|1|(1 2):p :o .
+          b.graph|A title|1|(u:a\\%) u:p u:o .
           b.graph|PREFIX : <urn:>|1|(1 2): :o .
           b.graph|BASE|1|<http://example.org/> <s> <p> 1 .
           README.md|A title|1|<urn:s> <urn:p> <urn:o> .
