@@ -26,3 +26,7 @@ Independent testers (models) found these. Each test failed before its fix.
 | A restore to a time had a later commit, if its archive ended under a wrong clock and the next one began after the log had released the return | Only the released record named the range | `ClockState` repeats the ranges. One table of clock epochs in place of the step matching was not built: without the matching, a time under a clock that later returned would name the wrong commits again. The [remaining rows](0.4.0/046-clock-behind-includes-later-commits.md#what-remains) each have a twin run that must answer | `fixed/test_archive_after_released_return` |
 | `DELETE WHERE { ?s :batch :b ; ?p ?o }` stalled all writers, or never committed | Beyond 4,096 lookups it depended on every statement | [Read keys](../serializable-updates.md#many-lookups) | `LargeReadSetTest` |
 | A search of a computed string got 400 or 413, or timed out | It read a pruned copy of the computing pattern | [A spool](../search-spool.md) | `ContainsDifferentialTest` |
+| An update of 8,000 pairs of operations took 10.8 s, against 2.6 s as 16 requests | Each operation with a pattern copied and sorted all earlier changes | `ChangeLog` keeps sorted runs whose sizes fall by a factor of 4, and a read merges them: 1.6 s | `UpdateTest.manyOperationsAgreeWithJena` checks the results; the times are one run each |
+| Corrections after several reboots added up to an earlier step, which refused right times. One such correction also hid a real return, so a time named wrong commits | The monotonic time keeps the error of a hardware clock, and the older settings were not adjusted to it | They move by each step that expires. Now a wrong clock is missed that returns in parts, each within 10 minutes of a boot; that seems far rarer than NTP's correction of a drift | `ClockStepsTest`, `fixed/test_boot_corrections_add_up` |
+| A progress line of aria2 refused a replacement | `(12%)` counted as a list | No token of Turtle ends in an unescaped `%`, so excluding that misses no statement | `InputFilesTest` |
+| After a `restore` had failed on a damaged directory, the next one sometimes got 409 | The command closed its connection and exited, while the node was still ending the job | It ends the stream without its last frame, and waits for the refusal | `AdminCommandsTest` |

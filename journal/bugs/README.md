@@ -1,6 +1,6 @@
 # Bugs
 
-One file per bug. Those that are still open, wholly or in part, are in the [known issues](../../README.md#known-issues).
+One file per bug. Those that are still open, wholly or in part, are in the [known issues](../../docs/known-issues.md).
 
 The bugs found in 0.5.0 have [one row each](0.5.0.md).
 
@@ -204,7 +204,7 @@ Found while those were fixed:
 - [A large update changed a trial after a query had read it as locked](0.4.0/new-large-update-reordered.md)
 - [A change from before the finalization could be executed after it](0.4.0/new-late-change-after-finalization.md)
 - [Nodes that joined after the survivor failed stopped the recovered cluster](0.4.0/new-later-members-stop-recovery.md)
-- [A `LICENSE` with the GPL 3 refused a replacement (open in part)](0.4.0/new-license-refuses-replacement.md)
+- [A `LICENSE` with the GPL 3 refused a replacement](0.4.0/new-license-refuses-replacement.md)
 - [A replacement stored the term IDs of an abandoned history](0.4.0/new-load-across-timeline-fork.md)
 - [LOAD refused a Content-Type with a trailing semicolon](0.4.0/new-load-empty-parameter.md)
 - [Two refusals of a load after a fork named the wrong cause](0.4.0/new-load-refusals-after-fork-name-no-cause.md)
@@ -213,7 +213,6 @@ Found while those were fixed:
 - [A backup hid the loss of an archive's first manifest](0.4.0/new-lost-first-manifest-of-archive.md)
 - [After the loss of a log, a retraction that collided with a replacement committed](0.4.0/new-lost-log-forgets-replacements.md)
 - [Verification misses a lost manifest that only a dropped name needed (open)](0.4.0/new-lost-manifest-of-named-snapshot.md)
-- [An update of many operations takes quadratic time (open)](0.4.0/new-many-update-operations.md)
 - [Removed nodes kept serving if the survivor had moved](0.4.0/new-moved-survivor.md)
 - [New bugs: Deletions and loads took the space that their merges needed](0.4.0/new-no-space-for-compactions-and-merges.md)
 - [Pages lost rows if `ORDER BY` was in a subquery and `LIMIT` outside it](0.4.0/new-outer-limit-pages-lose-rows.md)

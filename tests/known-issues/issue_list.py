@@ -1,4 +1,4 @@
-"""Compares the table of known issues in README.md with the expected failures."""
+"""Compares the documented known issues and limits with the expected failures."""
 
 import re
 import sys
@@ -7,12 +7,19 @@ from pathlib import Path
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 TABLE_HEADER_LINE_COUNT = 2
+HEADINGS_BY_PATH = {
+    "docs/known-issues.md": "Known issues",
+    "docs/guarantees.md": "Limits of the fault model",
+}
 
 
 def read_rows() -> list[str]:
-    readme = (PROJECT_DIRECTORY / "README.md").read_text(encoding="utf-8")
-    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    return re.findall(r"^\|.*", section, re.MULTILINE)[TABLE_HEADER_LINE_COUNT:]
+    rows = []
+    for path, heading in HEADINGS_BY_PATH.items():
+        text = (PROJECT_DIRECTORY / path).read_text(encoding="utf-8")
+        section = text.partition(f"# {heading}\n")[2].partition("\n## ")[0]
+        rows += re.findall(r"^\|.*", section, re.MULTILINE)[TABLE_HEADER_LINE_COUNT:]
+    return rows
 
 
 def find_mismatches(test_names: Sequence[str]) -> list[str]:
@@ -25,9 +32,9 @@ def find_mismatches(test_names: Sequence[str]) -> list[str]:
         row_names = set(re.findall(r"`(\w+)`", test_cell))
         listed_names |= row_names
         if not (row_names or test_cell.startswith("None: ")) or not row_names <= expected_names:
-            messages.append(f"README.md: the last column must name an expected failure: {row}")
+            messages.append(f"the last column must name an expected failure: {row}")
     for name in sorted(expected_names - listed_names):
-        messages.append(f'README.md: "Known issues" has no row for test_{name}.py')
+        messages.append(f"docs/known-issues.md has no row for test_{name}.py")
     return messages
 
 

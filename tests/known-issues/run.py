@@ -4,7 +4,7 @@
 Each test_*.py defines run_test(harness), which raises AssertionError while its bug exists. It runs
 in its own network, mount and PID namespaces, so its faults reach only its own nodes. The exit
 status is 1 unless every test in fixed/ passes. The others are expected failures, each of which
-needs a row in the section "Known issues" of README.md.
+needs a row in one of the tables that issue_list.py names.
 """
 
 import argparse

@@ -35,6 +35,6 @@ It would also leave up to 8 settings within a few seconds of each other, one of 
 | Test | Steps | Proposed fix | Why not |
 |---|---|---|---|
 | `correction_at_first_boot` | +3 s after the cluster's first start, and -3 s after the next reboot | Count the first start as a reboot | A clock that is set wrong in a new cluster and corrected after a reboot has the same readings. With that change, the three `REBOOT` cases of `aReturnAfterAnInterruptionAbandonsTheTimesOfTheStep` and its variant for version 4 answered for a wrong time. The machine's uptime would not separate the runs if the cluster starts at boot |
-| `boot_corrections_add_up` | +6 s, then -2 s after each of three reboots | Shift the remaining settings by each expired step | A wrong clock that returns in several steps, with reboots between them, has the same readings. This was not tried |
+| `boot_corrections_add_up` | +6 s, then -2 s after each of three reboots | Shift the remaining settings by each expired step | A wrong clock that returns in several steps, with reboots between them, has the same readings. It was [made later](../0.5.0.md) nevertheless |
 
 **Tests.** `oppositeCorrectionsAtTwoBootsKeepTheTimesBetweenThem` and `aGradualReturnKeepsTheTimesAfterARestartAndAStep` of `ClockStepHandoverTest` failed without the fix. `ClockStepsTest` covers the limits. Two of its cases required the expiry after an hour; they now require the refusal, and failed with that expiry.

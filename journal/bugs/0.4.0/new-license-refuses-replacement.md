@@ -1,4 +1,4 @@
-# A `LICENSE` with the GPL 3 refused a replacement (open in part)
+# A `LICENSE` with the GPL 3 refused a replacement
 
 **Found by** an independent tester of searches and loads (a model), before the release. It is a regression of [the change from a parser to a regular expression](013-replacement-skips-file.md).
 
@@ -9,6 +9,6 @@ The progress line `[#1 12MiB/100MiB(12%) CN:1 DL:3MiB]` of aria2 matches in the 
 
 **Fix.** The expression no longer matches a string as the class of a list. The parser still finds a whole statement of that form.
 
-**What remains.** The progress line has the tokens of Turtle with undeclared prefixes. An expression that skips it could miss a statement, which a replacement would then retract.
+The progress line [was fixed later](../0.5.0.md).
 
-**Test.** `fixed/test_license_refuses_replacement` failed without the fix. `progress_log_refuses_replacement` is an expected failure.
+**Test.** `fixed/test_license_refuses_replacement` failed without the fix.

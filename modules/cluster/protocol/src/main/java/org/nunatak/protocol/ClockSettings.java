@@ -43,7 +43,8 @@ public record ClockSettings(
   public record Setting(
       long offsetMillis, long lastPosition, long endMillis, long stepMillis, boolean isRepeated) {
     public Setting shiftOffset(long shiftMillis) {
-      return new Setting(offsetMillis + shiftMillis, lastPosition, endMillis, stepMillis, isRepeated);
+      return new Setting(
+          offsetMillis + shiftMillis, lastPosition, endMillis, stepMillis, isRepeated);
     }
 
     public Setting withRepetition() {

@@ -81,7 +81,8 @@ public final class ChangeLog implements AutoCloseable {
   }
 
   /** Returns the runs of the first {@code rowCount} rows, merged to at most {@code maxRunCount}. */
-  private synchronized List<SortedChanges> updateIndex(IndexOrder order, int rowCount, int maxRunCount) {
+  private synchronized List<SortedChanges> updateIndex(
+      IndexOrder order, int rowCount, int maxRunCount) {
     Index index = indexesByOrder.computeIfAbsent(order, _ -> new Index());
     checkState(
         index.logRowCount <= rowCount,
@@ -95,7 +96,8 @@ public final class ChangeLog implements AutoCloseable {
     }
     while (runs.size() > maxRunCount
         || (runs.size() > 1
-            && runs.get(runs.size() - 2).getRowCount() / RUN_SIZE_RATIO < runs.getLast().getRowCount())) {
+            && runs.get(runs.size() - 2).getRowCount() / RUN_SIZE_RATIO
+                < runs.getLast().getRowCount())) {
       runs.add(SortedChanges.mergeChanges(memory, runs.removeLast(), runs.removeLast()));
     }
     return List.copyOf(runs);
