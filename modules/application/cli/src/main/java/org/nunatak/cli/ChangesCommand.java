@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,7 +16,7 @@ final class ChangesCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
-  @Mixin private GraphOptions graphs = new GraphOptions();
+  @Mixin private HistoryOptions filters = new HistoryOptions();
 
   @Option(
       names = "--after",
@@ -31,21 +30,6 @@ final class ChangesCommand implements Callable<Integer> {
   private boolean follows;
 
   @Option(
-      names = "--subject",
-      paramLabel = "IRI",
-      description = "Only this subject; _:label is a blank node.")
-  private @Nullable String subject;
-
-  @Option(names = "--predicate", paramLabel = "IRI", description = "Only this predicate.")
-  private @Nullable String predicateIri;
-
-  @Option(
-      names = "--committed-by",
-      paramLabel = "USER",
-      description = "Only the commits of this user.")
-  private @Nullable String user;
-
-  @Option(
       names = "--no-net",
       description = "Also lists adds of present statements and retractions of absent ones.")
   private boolean includesRedundantWrites;
@@ -54,6 +38,9 @@ final class ChangesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (follows && filters.hasEnd()) {
+      throw new CommandException("expected either --follow or --through");
+    }
     NodeClient client = endpoint.createClient();
     // Unlike System.out, this stream reports a full disk or a closed pipe.
     OutputStream output = new FileOutputStream(FileDescriptor.out);
@@ -80,12 +67,9 @@ final class ChangesCommand implements Callable<Integer> {
 
   private void copyChanges(NodeClient client, OutputStream output) throws IOException {
     try (NodeClient.Response response =
-        graphs
+        filters
             .addParameters(client.createRequest("GET", "/changes"))
             .addParameter("after", afterTimestamp)
-            .addParameter("subject", subject)
-            .addParameter("predicate", predicateIri)
-            .addParameter("user", user)
             .addParameter("net", includesRedundantWrites ? "false" : null)
             .send()) {
       String lastTimestamp = response.requireSnapshot();

@@ -46,6 +46,7 @@ final class Commands {
     commands.put("revert", RevertCommand.class);
     commands.put("undo", UndoCommand.class);
     commands.put("recover", RecoverCommand.class);
+    commands.put("commits", CommitsCommand.class);
     commands.put("changes", ChangesCommand.class);
     commands.put("patch", PatchCommand.class);
 

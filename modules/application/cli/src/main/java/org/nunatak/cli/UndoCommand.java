@@ -9,7 +9,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Undoes one commit. */
-@Command(description = "Undoes one retained commit as a new commit, and keeps later ones.")
+@Command(
+    description = "Undoes one retained or archived commit as a new commit, and keeps later ones.")
 final class UndoCommand implements Callable<Integer> {
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
   @Mixin private MessageOption message = new MessageOption();

@@ -33,7 +33,7 @@ import org.nunatak.server.protocol.ChangeResponses;
 import org.nunatak.server.protocol.SnapshotTimeResolver;
 import org.slf4j.spi.LoggingEventBuilder;
 
-/** The consistency check, export, undo and the change feed. */
+/** The consistency check, export, undo and the difference of two snapshots. */
 record AdminRoutes(
     AdminService service,
     UndoService undoService,
@@ -42,8 +42,7 @@ record AdminRoutes(
     SnapshotTimeResolver timeResolver,
     TimelineService timelines,
     RunningRequests runningRequests) {
-  private static final List<String> SNAPSHOT_PARAMETERS =
-      List.of("after", "from", "to", "snapshot");
+  private static final List<String> SNAPSHOT_PARAMETERS = List.of("from", "to", "snapshot");
   private static final Duration DEFAULT_REPLICA_TIMEOUT = Duration.ofSeconds(30);
 
   /** The segments of one read, one of them decoded, and the terms of a batch. */
@@ -51,9 +50,6 @@ record AdminRoutes(
 
   /** Several scans at once, or the frames and sorted runs of a backup. */
   static final int BULK_OPERATION_BYTES = 24 << 20;
-
-  /** One read of versions, the terms of a batch, and the smallest buffer of changes. */
-  private static final int CHANGE_READ_BYTES = 3 << 20;
 
   @FunctionalInterface
   interface Operation {
@@ -95,19 +91,6 @@ record AdminRoutes(
         ChangeResponses.DRY_RUN);
     routes.add(
         "GET",
-        "/changes",
-        Role.READ,
-        createHandler("changes", CHANGE_READ_BYTES, this::sendChanges),
-        "after",
-        "snapshot",
-        "graph",
-        "default",
-        "subject",
-        "predicate",
-        "user",
-        "net");
-    routes.add(
-        "GET",
         "/diff",
         Role.READ,
         createHandler("diff", SCAN_BYTES, this::sendDifference),
@@ -128,6 +111,19 @@ record AdminRoutes(
 
   /** Returns a handler that runs {@code operation} with its memory and a deadline. */
   Routes.Handler createHandler(String name, long heldBytes, Operation operation) {
+    return createUnresolvedHandler(
+        name,
+        heldBytes,
+        (exchange, deadline) -> {
+          for (String parameterName : SNAPSHOT_PARAMETERS) {
+            timeResolver.resolveParameter(exchange.getParameters(), parameterName, deadline);
+          }
+          operation.run(exchange, deadline);
+        });
+  }
+
+  /** Like {@link #createHandler}, but leaves times and names in the parameters. */
+  Routes.Handler createUnresolvedHandler(String name, long heldBytes, Operation operation) {
     return exchange -> {
       exchange.describe(name, exchange.getMethod() + " " + exchange.getPath());
       try (var registration =
@@ -135,10 +131,7 @@ record AdminRoutes(
         exchange.reserveMemory(heldBytes);
         // These operations are costly to repeat, and some take effect in several steps.
         registration.getDeadline().preventShedding();
-        for (String parameterName : SNAPSHOT_PARAMETERS) {
-          timeResolver.resolveParameter(
-              exchange.getParameters(), parameterName, registration.getDeadline());
-        }
+
         operation.run(exchange, registration.getDeadline());
       }
     };
@@ -272,35 +265,6 @@ record AdminRoutes(
     }
   }
 
-  private void sendChanges(HttpExchange exchange, Deadline deadline) {
-    Parameters parameters = exchange.getParameters();
-    long afterTimestamp = parameters.getRequiredLong("after");
-    ChangeFilter filter =
-        new ChangeFilter(
-            findGraphSelection(exchange),
-            parameters.get("subject"),
-            parameters.get("predicate"),
-            parameters.get("user"),
-            parameters.get("net") == null || parameters.getFlag("net"));
-    try (Snapshot after = openSnapshotAt(OptionalLong.of(afterTimestamp), deadline);
-        Snapshot through = openSnapshot(exchange)) {
-      if (through.getTimestamp() < after.getTimestamp()) {
-        throw new HttpException(
-            400,
-            "snapshot=%d is before after=%d"
-                .formatted(timelines.toTimestamp(through.getTimestamp()), afterTimestamp));
-      }
-      service.writeChanges(
-          after,
-          through,
-          filter,
-          exchange.getAccess().readable(),
-          deadline,
-          exchange.openResponseBody(PatchParser.MEDIA_TYPE),
-          exchange::tryReserveMemory);
-    }
-  }
-
   private void sendDifference(HttpExchange exchange, Deadline deadline) {
     Parameters parameters = exchange.getParameters();
     ChangeFilter filter =
@@ -335,7 +299,7 @@ record AdminRoutes(
             .strip();
   }
 
-  private long findPosition(long timestamp, Deadline deadline) {
+  long findPosition(long timestamp, Deadline deadline) {
     return Futures.await(timelines.findPosition(timestamp, deadline.getRemaining()), deadline);
   }
 

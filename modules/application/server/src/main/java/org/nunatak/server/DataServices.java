@@ -173,6 +173,7 @@ final class DataServices implements AutoCloseable {
             runningRequests);
     adminRoutes.addTo(routes);
     new ShapeRoutes(adminRoutes, bulkWriters.getShapes().getAdministration()).addTo(routes);
+    new HistoryRoutes(adminRoutes, adminService.getHistory()).addTo(routes);
     new BackupRoutes(adminRoutes, backupService).addTo(routes);
     new GraphStoreRoutes(
             sparqlService.getGraphStore(),

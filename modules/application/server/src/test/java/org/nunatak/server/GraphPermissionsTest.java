@@ -235,7 +235,12 @@ class GraphPermissionsTest {
         "/changes?after=TIMESTAMP&graph=urn:hidden:1",
         "/changes?after=TIMESTAMP&subject=urn:x:a",
         "/changes?after=TIMESTAMP&predicate=urn:x:dose",
-        "/changes?after=TIMESTAMP&user=admin"
+        "/changes?after=TIMESTAMP&user=admin",
+        "/commits?after=TIMESTAMP",
+        "/commits?after=TIMESTAMP&limit=1",
+        "/commits?after=TIMESTAMP&default",
+        "/commits?after=TIMESTAMP&graph=urn:hidden:1",
+        "/commits?after=TIMESTAMP&subject=urn:x:a"
       })
   void answersReadsLikeTheReference(String target) throws Exception {
     Timestamps start =
@@ -1048,6 +1053,6 @@ class GraphPermissionsTest {
             .body()
             .replace(client.url(), "")
             .replaceAll("_:[\\w-]+", "_:")
-            .replaceAll("H time.*|\"timestamp\":\\d+", "");
+            .replaceAll("H time.*|\"(timestamp|after)\":\\d+|\"time\":\"[^\"]*\"", "");
   }
 }

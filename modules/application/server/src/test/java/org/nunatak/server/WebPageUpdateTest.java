@@ -31,6 +31,27 @@ class WebPageUpdateTest extends BrowserTestBase {
   }
 
   @Test
+  void listsACommitWithItsMessageAndUndoesIt() throws Exception {
+    String message = "<img src=x> 50% é";
+    browser.findElement(By.cssSelector("#commit-message")).sendKeys(message);
+    runText("INSERT DATA { <urn:undone> <urn:p> 1, 2 }");
+    awaitText("#request-status", "Update committed");
+    assertThat(browser.findElement(By.cssSelector("#commit-message")).getDomProperty("value"))
+        .isEmpty();
+    browser.get(client.url() + "#resource=urn:undone");
+    awaitText("#resource-history", message);
+
+    browser.findElement(By.linkText("List or undo the commits")).click();
+    awaitText("#commit-table", "(anonymous) 2 0 " + message);
+    clickElement("#commit-table button");
+    browser.switchTo().alert().accept();
+
+    awaitText("#commit-table", "(anonymous) 0 2 Undo commit");
+    assertThat(client.sendRequest("GET", "/export").body()).isEmpty();
+    finishTest("commits");
+  }
+
+  @Test
   void aSecondWindowKeepsTheKeyAfterTheFirstHasLearnedTheOutcome() throws Exception {
     runAndIntercept(ADD_ENTRY, HELD_RESPONSE);
     String firstWindow = openWindow();

@@ -4,14 +4,12 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriters;
-import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
@@ -35,6 +33,7 @@ public final class AdminService implements AutoCloseable {
   private final TermReader termReader;
   private final ConsistencyChecker checker;
   private final ChangeFeed changeFeed;
+  private final HistoryService history;
   private final OutputOrder outputOrder;
   private final DifferenceReader differenceReader;
 
@@ -52,6 +51,7 @@ public final class AdminService implements AutoCloseable {
     checker = new ConsistencyChecker(reads, termReader);
     differenceReader = new DifferenceReader(reads);
     changeFeed = new ChangeFeed(reads, changeBufferLimit);
+    history = new HistoryService(reads, changeFeed, outputOrder);
   }
 
   /**
@@ -84,7 +84,7 @@ public final class AdminService implements AutoCloseable {
 
   /** Registers a read, so every node must call it exactly once. */
   public UndoService createUndoService() {
-    return new UndoService(reads, differenceReader, bulkWriters);
+    return new UndoService(reads, differenceReader, history, changeFeed, bulkWriters);
   }
 
   /** Opens the snapshot at {@code timestamp}, or the current one if it is empty. */
@@ -137,43 +137,8 @@ public final class AdminService implements AutoCloseable {
     return termReader;
   }
 
-  /**
-   * Writes the changes in ({@code after}, {@code through}] that pass {@code filter} as RDF Patch.
-   *
-   * @param memoryReserver is asked for the bytes by which the buffer of changes would grow beyond
-   *     its first 1.3 MB; a smaller buffer needs more scans
-   */
-  public void writeChanges(
-      Snapshot after,
-      Snapshot through,
-      ChangeFilter filter,
-      GraphScope readableGraphs,
-      Deadline deadline,
-      OutputStream output,
-      LongPredicate memoryReserver) {
-    ChangeFeed.Window window = new ChangeFeed.Window(after.getTimestamp(), through.getTimestamp());
-    Gateway gateway = reads.getGateway();
-    AttributionReader attributions =
-        new AttributionReader(gateway.getCommitHistory(), window.through(), deadline);
-    PatchWriter writer = new PatchWriter(gateway, output, deadline);
-    String user = filter.user();
-    GraphFilter graphFilter = new GraphFilter(readableGraphs, createDictionary(deadline));
-    ChangeSelector selector =
-        ChangeSelector.resolveFilter(filter, createDictionary(deadline), window.through());
-    outputOrder.orderChanges(
-        readableGraphs,
-        through,
-        deadline,
-        consumer ->
-            changeFeed.readChanges(
-                window, selector, deadline, filterChanges(graphFilter, consumer), memoryReserver),
-        change -> {
-          Attribution attribution = attributions.findAttribution(change.timestamp());
-          if (user == null || (attribution != null && attribution.user().equals(user))) {
-            writer.addChange(change, attribution);
-          }
-        });
-    writer.finish();
+  public HistoryService getHistory() {
+    return history;
   }
 
   private static Consumer<ChangeFeed.Change> filterChanges(

@@ -22,6 +22,11 @@ final class AttributionReader {
     this.throughTimestamp = throughTimestamp;
   }
 
+  static @Nullable Attribution readAttribution(AdminReads reads, long position, Deadline deadline) {
+    return new AttributionReader(reads.getGateway().getCommitHistory(), position, deadline)
+        .findAttribution(position);
+  }
+
   /** Returns null if the log has released the commit, or release 0.1.0 wrote it. Blocks. */
   @Nullable Attribution findAttribution(long timestamp) {
     if (timestamp > pageEnd) {

@@ -1,5 +1,6 @@
 package org.nunatak.admin;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.nunatak.admin.ChangeFeed.Change;
 import org.nunatak.admin.ChangeFeed.Window;
@@ -17,6 +18,31 @@ import org.nunatak.storage.segment.SegmentEncoder;
 final class ChangeChunks {
   private static final int READ_BYTE_LIMIT = 1 << 20;
 
+  @FunctionalInterface
+  private interface VersionPredicate {
+    /** {@code wasPresent} may seek the statement in the store. */
+    boolean includesVersion(Key key, boolean isRetraction, BooleanSupplier wasPresent);
+  }
+
+  /** Looks up ascending keys. A load mostly has new subjects, each of which takes one seek. */
+  private static final class PresenceTest {
+    private final StatementCursor cursor;
+    private long prefix = -1;
+    private boolean hasPrefix;
+
+    PresenceTest(StatementCursor cursor) {
+      this.cursor = cursor;
+    }
+
+    boolean isPresent(Key key) {
+      if (key.first() != prefix) {
+        prefix = key.first();
+        hasPrefix = hasRow(cursor, key, new Key(prefix + 1, 0, 0, 0));
+      }
+      return hasPrefix && hasKey(cursor, key);
+    }
+  }
+
   private ChangeChunks() {}
 
   /**
@@ -26,12 +52,43 @@ final class ChangeChunks {
       StoreView view, Span span, Window window, ChangeSelector selector) {
     IndexOrder order = span.keyspace().getOrder();
     // Fails if the start of the window is collected, which exportVersions accepts for 0.
-    StatementCursor startCursor = view.openCursor(order, window.after());
+    PresenceTest presence = new PresenceTest(view.openCursor(order, window.after()));
     VersionChunk versions =
         view.exportVersions(
             order, span.interval(), window.after(), window.through(), READ_BYTE_LIMIT);
+    return new VersionChunk(
+        selectVersions(
+                versions,
+                presence,
+                (key, isRetraction, wasPresent) ->
+                    selector.includesQuad(toQuad(order, key))
+                        && (!selector.isNet() || wasPresent.getAsBoolean() == isRetraction))
+            .finish(),
+        versions.end());
+  }
+
+  /** Encodes the SPO versions in {@code window} for a prefix of {@code span}. */
+  static MarkedVersions.Chunk exportMarkedChunk(StoreView view, Span span, Window window) {
+    PresenceTest presence = new PresenceTest(view.openCursor(IndexOrder.SPO, window.after()));
+    VersionChunk versions =
+        view.exportVersions(
+            IndexOrder.SPO, span.interval(), window.after(), window.through(), READ_BYTE_LIMIT);
+    SegmentEncoder redundant =
+        selectVersions(
+            versions,
+            presence,
+            (_, isRetraction, wasPresent) -> wasPresent.getAsBoolean() != isRetraction);
+    return new MarkedVersions.Chunk(
+        new MarkedVersions(
+            versions.data(), redundant.getRowCount() == 0 ? new byte[0] : redundant.finish()),
+        versions.end());
+  }
+
+  private static SegmentEncoder selectVersions(
+      VersionChunk versions, PresenceTest presenceAtStart, VersionPredicate predicate) {
     SegmentEncoder encoder = new SegmentEncoder();
     SegmentReader reader = new SegmentReader(versions.data());
+    BooleanSupplier olderVersionIsAdd = () -> !reader.isRetraction();
     // The versions of a key descend by timestamp.
     for (boolean hasRow = reader.next(); hasRow; ) {
       Key key = reader.getKey();
@@ -41,20 +98,16 @@ final class ChangeChunks {
       // Skips the retraction of a statement that the same commit adds, which has no effect.
       do {
         hasRow = reader.next();
-        hasOlderVersion = hasRow && reader.getKey().equals(key);
+        hasOlderVersion = hasRow && !reader.isNewKey();
       } while (hasOlderVersion && reader.getTimestamp() == timestamp);
-      if (!selector.includesQuad(toQuad(order, key))) {
-        continue;
+      if (predicate.includesVersion(
+          key,
+          isRetraction,
+          hasOlderVersion ? olderVersionIsAdd : () -> presenceAtStart.isPresent(key))) {
+        encoder.addVersion(key.toArray(), Rows.encodeVersion(timestamp, isRetraction));
       }
-      if (selector.isNet()) {
-        boolean wasPresent = hasOlderVersion ? !reader.isRetraction() : hasKey(startCursor, key);
-        if (wasPresent != isRetraction) {
-          continue;
-        }
-      }
-      encoder.addVersion(key.toArray(), Rows.encodeVersion(timestamp, isRetraction));
     }
-    return new VersionChunk(encoder.finish(), versions.end());
+    return encoder;
   }
 
   static void decodeChunk(VersionChunk chunk, IndexOrder order, Consumer<Change> consumer) {
@@ -65,7 +118,11 @@ final class ChangeChunks {
   }
 
   static boolean hasKey(StatementCursor cursor, Key key) {
-    cursor.seek(key.toArray(), key.getSuccessor().toArray());
+    return hasRow(cursor, key, key.getSuccessor());
+  }
+
+  private static boolean hasRow(StatementCursor cursor, Key start, Key end) {
+    cursor.seek(start.toArray(), end.toArray());
     return cursor.read(new long[IndexOrder.COLUMN_COUNT][], 0, 1) > 0;
   }
 

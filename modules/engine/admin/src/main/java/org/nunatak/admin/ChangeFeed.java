@@ -18,15 +18,33 @@ import org.nunatak.storage.read.StoreView;
  * window of timestamps from the selected spans and sorts it. A window that exceeds the memory limit
  * is shortened, and a single commit that exceeds it is streamed without sorting.
  */
-final class ChangeFeed {
+public final class ChangeFeed {
   private static final int BYTES_PER_CHANGE = 80;
   private static final int RESERVATION_STEP = 1 << 14;
 
   /** One version of a statement. */
-  record Change(long timestamp, Key quad, boolean isRetraction) {}
+  public record Change(long timestamp, Key quad, boolean isRetraction) {}
 
   /** The timestamps in (after, through]. */
-  record Window(long after, long through) {}
+  public record Window(long after, long through) {
+    public boolean isEmpty() {
+      return through <= after;
+    }
+
+    public boolean containsPosition(long position) {
+      return after < position && position <= through;
+    }
+
+    public Window intersect(Window other) {
+      return new Window(Math.max(after, other.after), Math.min(through, other.through));
+    }
+  }
+
+  /** Passes the changes of a window, which may shrink meanwhile, in any order. */
+  @FunctionalInterface
+  interface Scanner {
+    void scanChanges(Supplier<Window> windowSupplier, Consumer<Change> consumer);
+  }
 
   record Request(Window window, ChangeSelector selector) {}
 
@@ -51,70 +69,80 @@ final class ChangeFeed {
       Window window,
       ChangeSelector selector,
       Deadline deadline,
-      Consumer<Change> consumer,
-      LongPredicate memoryReserver) {
+      Sorter sorter,
+      Consumer<Change> consumer) {
     // A name keeps its snapshot, but not the commits after it.
     reads.getGateway().getClusterState().checkReadable(window.after());
-    WindowBuffer buffer = new WindowBuffer(window, memoryReserver);
-    for (long after = window.after(); after < window.through(); ) {
-      buffer.changes.clear();
-      buffer.window = new Window(after, window.through());
-      scanChanges(selector, deadline, buffer::getWindow, buffer::addChange);
-      if (buffer.window.through() > after) {
-        buffer.changes.sort(Comparator.comparingLong(Change::timestamp));
-        buffer.changes.forEach(consumer);
-        after = buffer.window.through();
-      } else {
-        Window commit = new Window(after, after + 1);
-        scanChanges(selector, deadline, () -> commit, consumer);
-        after++;
-      }
-    }
+    sorter.sortChanges(
+        window,
+        (windows, target) ->
+            selector
+                .listSpans()
+                .forEach(span -> scanSpan(span, selector, deadline, windows, target)),
+        consumer);
+  }
+
+  /** See {@link HistoryService#writeChanges} for {@code memoryReserver}. */
+  Sorter createSorter(LongPredicate memoryReserver) {
+    return new Sorter(memoryReserver);
   }
 
   /** Scans in key order, and stops if the window, which may shrink, becomes empty. */
-  private void scanChanges(
+  void scanSpan(
+      Span span,
       ChangeSelector selector,
       Deadline deadline,
       Supplier<Window> windowSupplier,
       Consumer<Change> consumer) {
-    for (Span span : selector.listSpans()) {
-      AdminReads.scanSpan(
-          span,
-          remainder -> {
-            Window window = windowSupplier.get();
-            if (window.through() <= window.after()) {
-              return remainder.getEnd();
-            }
-            StoreView.VersionChunk chunk =
-                reads.readFirstRange(
-                    versionRead,
-                    window.through(),
-                    remainder,
-                    new Request(window, selector),
-                    deadline);
-            ChangeChunks.decodeChunk(chunk, span.keyspace().getOrder(), consumer);
-            return chunk.end();
-          });
-    }
+    AdminReads.scanSpan(
+        span,
+        remainder -> {
+          Window window = windowSupplier.get();
+          if (window.isEmpty()) {
+            return remainder.getEnd();
+          }
+          StoreView.VersionChunk chunk =
+              reads.readFirstRange(
+                  versionRead,
+                  window.through(),
+                  remainder,
+                  new Request(window, selector),
+                  deadline);
+          ChangeChunks.decodeChunk(chunk, span.keyspace().getOrder(), consumer);
+          return chunk.end();
+        });
   }
 
-  private final class WindowBuffer {
-    final List<Change> changes = new ArrayList<>();
-    final LongPredicate memoryReserver;
-    Window window;
-    int reservedCount = RESERVATION_STEP;
+  /** Holds the buffer of one request. */
+  final class Sorter {
+    private final List<Change> changes = new ArrayList<>();
+    private final LongPredicate memoryReserver;
+    private Window window = new Window(0, 0);
+    private int reservedCount = RESERVATION_STEP;
 
-    WindowBuffer(Window window, LongPredicate memoryReserver) {
+    private Sorter(LongPredicate memoryReserver) {
       this.memoryReserver = memoryReserver;
-      this.window = window;
     }
 
-    Window getWindow() {
-      return window;
+    /** Passes the changes that {@code scanner} finds in {@code wholeWindow} in timestamp order. */
+    void sortChanges(Window wholeWindow, Scanner scanner, Consumer<Change> consumer) {
+      for (long after = wholeWindow.after(); after < wholeWindow.through(); ) {
+        changes.clear();
+        window = new Window(after, wholeWindow.through());
+        scanner.scanChanges(() -> window, this::addChange);
+        if (!window.isEmpty()) {
+          changes.sort(Comparator.comparingLong(Change::timestamp));
+          changes.forEach(consumer);
+          after = window.through();
+        } else {
+          Window commit = new Window(after, after + 1);
+          scanner.scanChanges(() -> commit, consumer);
+          after++;
+        }
+      }
     }
 
-    void addChange(Change change) {
+    private void addChange(Change change) {
       if (change.timestamp() <= window.through()) {
         changes.add(change);
       }

@@ -10,6 +10,7 @@ import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
 import org.nunatak.term.TermIds;
@@ -73,7 +74,14 @@ record ChangeSelector(long subjectId, long predicateId, long @Nullable [] graphI
         && includesGraph(quad.fourth());
   }
 
-  private boolean includesGraph(long graphId) {
+  /** Returns SPO keys that include all selected statements. */
+  KeyInterval getSubjectInterval() {
+    return subjectId == PatternSet.WILDCARD
+        ? KeyInterval.ALL
+        : createPrefixSpan(Keyspace.SPO, subjectId).interval();
+  }
+
+  boolean includesGraph(long graphId) {
     return graphIds == null || Arrays.binarySearch(graphIds, graphId) >= 0;
   }
 

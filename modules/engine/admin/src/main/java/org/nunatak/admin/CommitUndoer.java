@@ -2,12 +2,9 @@ package org.nunatak.admin;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
@@ -16,69 +13,51 @@ import org.nunatak.gateway.change.ChangeCounts;
 import org.nunatak.gateway.change.ChangeTally;
 import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.commit.Transaction;
-import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.Attribution;
-import org.nunatak.protocol.Keyspace;
-import org.nunatak.protocol.PatternSet;
-import org.nunatak.protocol.Span;
-import org.nunatak.replica.LocalRead;
-import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
-import org.nunatak.storage.read.SegmentReader;
-import org.nunatak.storage.read.StoreView;
 import org.nunatak.term.TermBatch;
 
 /** Commits the inverse of one commit's net changes, unless a later commit wrote one of them. */
 final class CommitUndoer {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
 
-  /**
-   * {@code conflictPosition} is the last later commit that wrote a statement of {@code changes}, or
-   * 0.
-   */
-  record CheckedChunk(StoreView.VersionChunk changes, long conflictPosition) {}
-
-  /** {@code graphIds} ascend; null selects all graphs. */
-  record Request(long position, long @Nullable [] graphIds) {}
-
   private final AdminReads reads;
   private final BulkWriters bulkWriters;
-  private final RangeReader.Operation<Request, CheckedChunk> commitRead;
 
   CommitUndoer(AdminReads reads, BulkWriters bulkWriters) {
     this.reads = reads;
     this.bulkWriters = bulkWriters;
-    commitRead =
-        reads.registerScan(
-            RpcMethod.ofBulk("admin.readCommit", Request.class, CheckedChunk.class),
-            (read, spans, request) -> readChunk(read, spans.getFirst(), request));
   }
 
-  /**
-   * The snapshot {@code position - 1} must be pinned. With {@code dryRun}, nothing is committed.
-   */
+  /** With {@code dryRun}, nothing is committed. */
   ChangeCounts undoCommit(
-      long position, String user, GraphAccess access, @Nullable DryRun dryRun, Deadline deadline) {
+      long position,
+      CommitSource source,
+      String user,
+      GraphAccess access,
+      @Nullable DryRun dryRun,
+      Deadline deadline) {
     try (Snapshot base = reads.openSnapshot(OptionalLong.empty(), deadline);
         InverseChanges inverse = new InverseChanges()) {
-      Request request = new Request(position, findUndoneGraphs(position, access, deadline));
+      long[] graphIds = findUndoneGraphs(source, access, deadline);
       ChangeTally tally = new ChangeTally();
-      scanCommit(
-          request,
-          base,
-          deadline,
-          change -> {
-            tally.addChange(change.quad().fourth(), !change.isRetraction());
-            if (dryRun == null) {
-              inverse.invertChange(change);
-            }
-          });
+      long conflictPosition =
+          source.findLaterWrite(
+              graphIds,
+              base.getTimestamp(),
+              change -> {
+                tally.addChange(change.quad().fourth(), !change.isRetraction());
+                if (dryRun == null) {
+                  inverse.invertChange(change);
+                }
+              });
+      throwIfConflict(position, source, conflictPosition);
       if (tally.isEmpty()) {
         throw new StoreException(
             StoreException.Code.INVALID_INPUT,
@@ -88,11 +67,11 @@ final class CommitUndoer {
         dryRun.setSnapshot(base.getTimestamp());
         // A conflict could not be reported once the patch has begun, so that takes a second scan.
         if (dryRun.decodesTerms()) {
-          scanCommit(
-              request,
-              base,
-              deadline,
-              change -> dryRun.addQuads(change.quad().toArray(), !change.isRetraction()));
+          var _ =
+              source.findLaterWrite(
+                  graphIds,
+                  base.getTimestamp(),
+                  change -> dryRun.addQuads(change.quad().toArray(), !change.isRetraction()));
         }
         return tally.getCounts(base.getTimestamp());
       }
@@ -102,7 +81,8 @@ final class CommitUndoer {
         if (failure.getCode() == StoreException.Code.CONFLICT) {
           // Names the commit after the base snapshot that caused the conflict.
           try (Snapshot current = reads.openSnapshot(OptionalLong.empty(), deadline)) {
-            scanCommit(request, current, deadline, _ -> {});
+            throwIfConflict(
+                position, source, source.findLaterWrite(graphIds, current.getTimestamp(), _ -> {}));
           }
         }
         throw failure;
@@ -113,25 +93,13 @@ final class CommitUndoer {
   /**
    * Returns the readable graphs that the commit changed, or null for all. Each must be writable.
    */
-  private long @Nullable [] findUndoneGraphs(long position, GraphAccess access, Deadline deadline) {
+  private long @Nullable [] findUndoneGraphs(
+      CommitSource source, GraphAccess access, Deadline deadline) {
     if (access.writable().includesAll()) {
       return null;
     }
     Map<Long, Key> quadsByGraph = new TreeMap<>();
-    AdminReads.scanSpan(
-        Span.ofAll(Keyspace.SPO),
-        remainder -> {
-          StoreView.VersionChunk changes =
-              reads
-                  .readFirstRange(
-                      commitRead, position, remainder, new Request(position, null), deadline)
-                  .changes();
-          ChangeChunks.decodeChunk(
-              changes,
-              IndexOrder.SPO,
-              change -> quadsByGraph.put(change.quad().fourth(), change.quad()));
-          return changes.end();
-        });
+    source.scanChanges(change -> quadsByGraph.put(change.quad().fourth(), change.quad()));
     long[] quads =
         GraphFilter.create(access.readable(), reads.getGateway().getTermResolver(), deadline)
             .selectQuads(
@@ -144,35 +112,12 @@ final class CommitUndoer {
         .toArray();
   }
 
-  /**
-   * Throws {@code CONFLICT} if a commit in (position, snapshot] wrote a changed statement. It names
-   * the last one, because the first in key order would reveal the order of term IDs.
-   */
-  private void scanCommit(
-      Request request, Snapshot snapshot, Deadline deadline, Consumer<ChangeFeed.Change> consumer) {
-    long[] conflictPosition = {0};
-    AdminReads.scanSpan(
-        Span.ofAll(Keyspace.SPO),
-        remainder -> {
-          CheckedChunk chunk =
-              reads.readFirstRange(
-                  commitRead, snapshot.getTimestamp(), remainder, request, deadline);
-          conflictPosition[0] = Math.max(conflictPosition[0], chunk.conflictPosition());
-          if (conflictPosition[0] == 0) {
-            ChangeChunks.decodeChunk(chunk.changes(), IndexOrder.SPO, consumer);
-          }
-          return chunk.changes().end();
-        });
-    if (conflictPosition[0] != 0) {
-      throw createConflict(request.position(), conflictPosition[0], deadline);
+  private void throwIfConflict(long position, CommitSource source, long conflictPosition) {
+    if (conflictPosition == 0) {
+      return;
     }
-  }
-
-  private StoreException createConflict(long position, long conflictPosition, Deadline deadline) {
-    Attribution attribution =
-        new AttributionReader(reads.getGateway().getCommitHistory(), conflictPosition, deadline)
-            .findAttribution(conflictPosition);
-    return new StoreException(
+    Attribution attribution = source.findAttribution(conflictPosition);
+    throw new StoreException(
         StoreException.Code.CONFLICT,
         "cannot undo commit %d: the later commit %d%s wrote one of its statements"
             .formatted(
@@ -181,29 +126,6 @@ final class CommitUndoer {
                 attribution == null
                     ? ""
                     : " (by %s at %s)".formatted(attribution.user(), attribution.formatTime())));
-  }
-
-  private static CheckedChunk readChunk(LocalRead read, Span span, Request request) {
-    long position = request.position();
-    StoreView view = read.getView();
-    StoreView.VersionChunk changes =
-        ChangeChunks.exportChunk(
-            view,
-            span,
-            new ChangeFeed.Window(position - 1, position),
-            new ChangeSelector(PatternSet.WILDCARD, PatternSet.WILDCARD, request.graphIds(), true));
-    Predicate<long[]> hasLaterVersion =
-        view.createChangeTest(position, read.getTimestamp(), List.of());
-    long conflictPosition = 0;
-    for (SegmentReader reader = new SegmentReader(changes.data()); reader.next(); ) {
-      if (hasLaterVersion.test(reader.getKey().toArray())) {
-        conflictPosition =
-            Math.max(
-                conflictPosition,
-                view.getLastChange(IndexOrder.SPO, reader.getKey(), read.getTimestamp()));
-      }
-    }
-    return new CheckedChunk(changes, conflictPosition);
   }
 
   /** Buffers one {@link Transaction}, and moves larger changes to a {@link BulkWriter}. */

@@ -20,9 +20,20 @@ public final class UndoService {
   private final AdminReads reads;
   private final BulkWriters bulkWriters;
   private final SnapshotReverter reverter;
+  private final HistoryService history;
+  private final ChangeFeed feed;
+  private final RetainedCommits retainedCommits;
   private final CommitUndoer undoer;
 
-  UndoService(AdminReads reads, DifferenceReader differenceReader, BulkWriters bulkWriters) {
+  UndoService(
+      AdminReads reads,
+      DifferenceReader differenceReader,
+      HistoryService history,
+      ChangeFeed feed,
+      BulkWriters bulkWriters) {
+    this.history = history;
+    this.feed = feed;
+    retainedCommits = new RetainedCommits(reads);
     this.reads = reads;
     this.bulkWriters = bulkWriters;
     reverter = new SnapshotReverter(reads, differenceReader);
@@ -36,9 +47,14 @@ public final class UndoService {
    */
   public ChangeCounts undoCommit(
       long position, String user, GraphAccess access, @Nullable DryRun dryRun, Deadline deadline) {
-    try (Snapshot _ = reads.openSnapshot(OptionalLong.of(position), deadline);
-        Snapshot _ = reads.openSnapshot(OptionalLong.of(position - 1), deadline)) {
-      return undoer.undoCommit(position, user, access, dryRun, deadline);
+    try (HistoryView view =
+        history.openView(OptionalLong.of(position - 1), OptionalLong.of(position), deadline)) {
+      ArchivedHistory archive = view.archive();
+      CommitSource source =
+          archive == null
+              ? retainedCommits.openCommit(position, deadline)
+              : new ArchivedCommit(position, archive, reads, feed, deadline);
+      return undoer.undoCommit(position, source, user, access, dryRun, deadline);
     }
   }
 

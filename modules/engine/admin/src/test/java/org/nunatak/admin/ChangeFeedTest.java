@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.apache.jena.sparql.core.Quad;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.runtime.Deadline;
 
@@ -166,18 +165,14 @@ class ChangeFeedTest {
   private static String readPatch(
       AdminCluster cluster, long afterTimestamp, long throughTimestamp, ChangeFilter filter) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (Snapshot after = cluster.getService().openSnapshot(OptionalLong.of(afterTimestamp));
-        Snapshot through = cluster.getService().openSnapshot(OptionalLong.of(throughTimestamp))) {
-      cluster
-          .getService()
-          .writeChanges(
-              after,
-              through,
-              filter,
-              GraphScope.ALL,
-              Deadline.createUnlimited(),
-              output,
-              _ -> false);
+    HistoryService history = cluster.getService().getHistory();
+    try (HistoryView view =
+        history.openView(
+            OptionalLong.of(afterTimestamp),
+            OptionalLong.of(throughTimestamp),
+            Deadline.createUnlimited())) {
+      history.writeChanges(
+          view, filter, GraphScope.ALL, Deadline.createUnlimited(), output, _ -> false);
     }
     return output.toString(StandardCharsets.UTF_8);
   }

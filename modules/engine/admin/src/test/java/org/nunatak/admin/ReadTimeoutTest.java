@@ -35,8 +35,19 @@ class ReadTimeoutTest {
         assertTimeout(
             deadline -> service.exportStatements(after, GraphScope.ALL, deadline, output));
         assertTimeout(deadline ->
-            service.writeChanges(
-                before, after, ALL_CHANGES, GraphScope.ALL, deadline, output, _ -> false));
+            service
+                .getHistory()
+                .writeChanges(
+                    new HistoryView(
+                        new ChangeFeed.Window(before.getTimestamp(), after.getTimestamp()),
+                        null,
+                        before,
+                        after),
+                    ALL_CHANGES,
+                    GraphScope.ALL,
+                    deadline,
+                    output,
+                    _ -> false));
         assertTimeout(deadline ->
             service.writeDifference(before, after, ALL_CHANGES, GraphScope.ALL, deadline, output));
       }

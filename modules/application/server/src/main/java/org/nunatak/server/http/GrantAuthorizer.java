@@ -27,7 +27,7 @@ public final class GrantAuthorizer {
    */
   private static final ImmutableSetMultimap<String, String> SCOPED_PATHS_BY_METHOD =
       ImmutableSetMultimap.<String, String>builder()
-          .putAll("GET", "/sparql", "/data", "/data/*", "/export", "/changes", "/diff")
+          .putAll("GET", "/sparql", "/data", "/data/*", "/export", "/changes", "/commits", "/diff")
           .putAll("GET", "/status", "/session", "/running", "/snapshots")
           .putAll("GET", "/completions", "/resource")
           .putAll("PUT", "/data", "/data/*")

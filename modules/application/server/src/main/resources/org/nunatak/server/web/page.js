@@ -1,3 +1,4 @@
+import { showCommits } from "./commits.js";
 import { refreshDashboard } from "./dashboard.js";
 import { showEditor } from "./editor.js";
 import { removeOldUpdates } from "./pending-updates.js";
@@ -6,7 +7,7 @@ import { needsCredentials, onSignIn, refreshSession } from "./session.js";
 import { fetchSnapshots, refreshSnapshots } from "./snapshots.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
-const VIEWS = { query: showEditor, resource: showResource, dashboard: refreshDashboard, snapshots: refreshSnapshots };
+const VIEWS = { query: showEditor, resource: showResource, commits: showCommits, dashboard: refreshDashboard, snapshots: refreshSnapshots };
 
 function getViewName() {
   const address = new URLSearchParams(location.hash.slice(1));

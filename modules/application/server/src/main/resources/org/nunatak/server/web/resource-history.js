@@ -1,8 +1,9 @@
-// The retained changes of one subject, from the change feed.
+// The changes of one subject, from the list of commits and the change feed.
 import { fetchJson, readLines, sendRequest } from "./elements.js";
 import { parseTerm } from "./terms.js";
 
 const CHANGE_LIMIT = 1000;
+const COMMIT_LIMIT = 200;
 const ATTEMPT_LIMIT = 3;
 const TERM = /"[^"\\]*(?:\\.[^"\\]*)*"[^ ]*|[^ ]+/g;
 
@@ -27,11 +28,14 @@ async function readChanges(response) {
 /** Returns the latest changes, the newest first. */
 export async function fetchHistory(subject, signal) {
   for (let attempt = 1; ; attempt++) {
-    const { oldestSnapshot } = await fetchJson("session", {}, signal);
+    const { commits, archived } = await fetchJson("commits", { subject, limit: COMMIT_LIMIT }, signal);
+    if (commits.length === 0) return { changes: [], truncated: false, archived };
+    const parameters = new URLSearchParams({ after: commits.at(-1).timestamp - 1, snapshot: commits[0].timestamp, subject });
     try {
-      return await readChanges(await sendRequest(`changes?${new URLSearchParams({ after: oldestSnapshot, subject })}`, { signal }));
+      const { changes, truncated } = await readChanges(await sendRequest(`changes?${parameters}`, { signal }));
+      return { changes, truncated: truncated || commits.length === COMMIT_LIMIT, archived };
     } catch (error) {
-      // The oldest snapshot can be collected between the two requests.
+      // The oldest commit can be collected between the two requests.
       if (error.status !== 410 || attempt === ATTEMPT_LIMIT) throw error;
     }
   }

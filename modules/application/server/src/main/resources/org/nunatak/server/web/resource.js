@@ -1,8 +1,8 @@
 // The view of one IRI or blank node. Its address holds the resource and the snapshot.
+import { createCommitsAddress, describeHistoryStart } from "./commits.js";
 import { createElement, fetchJson, showMessage } from "./elements.js";
 import { findConventionalName } from "./prefixes.js";
 import { fetchHistory } from "./resource-history.js";
-import { getSession } from "./session.js";
 import { fillTable, formatCount } from "./tables.js";
 import { convertTerm, createQueryAddress, createResourceAddress, createTermElement, formatIri } from "./terms.js";
 
@@ -85,27 +85,23 @@ function showStatements(view, position) {
   });
 }
 
-function formatRetention(millis) {
-  const [unit, unitMillis] = Object.entries({ day: 86_400_000, hour: 3_600_000, minute: 60_000 }).find(([, each]) => millis % each === 0) ?? ["second", 1000];
-  return (millis / unitMillis).toLocaleString("en", { style: "unit", unit, unitDisplay: "long" });
-}
-
 function showHistory({ resource, signal }) {
   return showSection("history", signal, async () => {
-    const { changes, truncated } = await fetchHistory(resource, signal);
+    const { changes, truncated, archived } = await fetchHistory(resource, signal);
     const table = fillTable(createElement("table", { class: "terms" }), changes, {
       Snapshot: ({ commit }) =>
         createElement("a", { href: createResourceAddress(resource, commit.timestamp), title: "Show the resource after this commit" }, commit.timestamp),
       Time: ({ commit }) => commit.time ?? "",
       User: ({ commit }) => commit.user ?? "",
-      Message: ({ commit }) => commit.message ?? "",
       Change: ({ isAdded }) => (isAdded ? "Added" : "Removed"),
       Predicate: ({ predicate }) => createCell(predicate),
       Object: ({ object }) => createCell(object),
       Graph: ({ graph }) => createCell(graph),
+      Message: ({ commit }) => commit.message ?? "",
     });
-    const scope = `Changes of its outgoing statements until now, the newest first. They are kept for ${formatRetention(getSession().retentionMillis)}.`;
-    return [createElement("p", { class: "note" }, scope, truncated ? ` Only the latest ${formatCount(changes.length)} are shown.` : ""), table];
+    const extent = truncated ? `Only the latest ${formatCount(changes.length)} are shown.` : describeHistoryStart({ archived });
+    const link = createElement("a", { href: createCommitsAddress({ subject: resource }) }, "List or undo the commits");
+    return [createElement("p", { class: "note" }, `Changes of its outgoing statements until now, the newest first. ${extent} `, link), table];
   });
 }
 

@@ -1,6 +1,8 @@
 package org.nunatak.admin.backup;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.time.Instant;
 import java.util.Comparator;
@@ -22,6 +24,9 @@ final class ArchiveReader {
   /** The accepted difference between the source's clock and that of the restoring node. */
   private static final long CLOCK_TOLERANCE_MILLIS = 60_000;
 
+  /** A snapshot, the index of its record, and the last position up to it that has a time. */
+  record TimedSnapshot(int recordIndex, long position, long lastTimedPosition) {}
+
   private final ObjectStore store;
   private final BackupChain chain;
 
@@ -32,6 +37,16 @@ final class ArchiveReader {
     this.store = store;
     chain = new BackupChain(store);
     ids = findRecordIds(store);
+  }
+
+  /** Reads only the first {@code recordCount} records of one archive, without a listing. */
+  ArchiveReader(ObjectStore store, long archiveId, long recordCount) {
+    this.store = store;
+    chain = new BackupChain(store);
+    ids =
+        Lists.transform(
+            ContiguousSet.closedOpen(0, recordCount).asList(),
+            sequence -> new ArchiveRecord.Id(archiveId, sequence));
   }
 
   /**
@@ -162,6 +177,17 @@ final class ArchiveReader {
    * @param nowMillis the current time, which no correct time of the archive exceeds
    */
   JobRequest.Restore planTime(String location, long epochMillis, long nowMillis) {
+    TimedSnapshot snapshot = findSnapshot(epochMillis, nowMillis);
+    return planReplay(
+        location,
+        snapshot.recordIndex(),
+        snapshot.position(),
+        snapshot.lastTimedPosition(),
+        epochMillis);
+  }
+
+  /** Finds the snapshot that {@code epochMillis} named; see {@link #planTime}. */
+  TimedSnapshot findSnapshot(long epochMillis, long nowMillis) {
     // The last record has all corrections since the start of its archive.
     int endIndex = findArchiveEnd(epochMillis);
     ArchiveRecord end = readRecord(endIndex);
@@ -221,7 +247,7 @@ final class ArchiveReader {
                   last.timeline().toTimestamp(lastTimedPosition),
                   last.timeline().toTimestamp(position)));
     }
-    return planReplay(location, lastIndex, position, lastTimedPosition, epochMillis);
+    return new TimedSnapshot(lastIndex, position, lastTimedPosition);
   }
 
   /**

@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.ArchivedHistory;
+import org.nunatak.admin.job.JobCheckpoint;
 import org.nunatak.admin.storage.ObjectFormat;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.lexicon.ShardDigest;
@@ -21,6 +23,7 @@ import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.FileFormat;
 import org.nunatak.runtime.Since;
+import org.nunatak.storage.key.KeyInterval;
 
 /**
  * The changes at the source's positions (afterPosition, throughPosition]. An archive is a sequence
@@ -34,6 +37,7 @@ import org.nunatak.runtime.Since;
  *     after it
  * @param ruleVersions ascending and not empty. The log had released the positions before the first
  * @param nameHistory null before cluster version 5
+ * @param history null before cluster version 6
  */
 record ArchiveRecord(
     long clusterId,
@@ -46,7 +50,8 @@ record ArchiveRecord(
     List<IndexReference> indexes,
     List<SnapshotName> names,
     List<RuleVersion> ruleVersions,
-    @Since(5) @Nullable NameHistory nameHistory) {
+    @Since(5) @Nullable NameHistory nameHistory,
+    @Since(6) @Nullable History history) {
   static final ObjectFormat<ArchiveRecord> FORMAT =
       new ObjectFormat<>(new FileFormat("archive-record", 1), Codecs.of(ArchiveRecord.class));
   static final String DIRECTORY = "archive/";
@@ -95,6 +100,26 @@ record ArchiveRecord(
       return epochMillis.length == 0 ? startMillis : epochMillis[epochMillis.length - 1];
     }
   }
+
+  /**
+   * What the history of commits needs beyond a restore.
+   *
+   * @param users one for each of {@link Times#positions}, like {@code messages}
+   * @param frames those with versions, in key order
+   */
+  record History(
+      JobCheckpoint.HistoryStart start,
+      List<String> users,
+      List<String> messages,
+      List<ArchivedHistory.GraphCount> counts,
+      List<VersionFrame> frames) {}
+
+  /**
+   * The keys of a frame of versions, which is {@code stored}, or else has {@code inlineIndex} in
+   * {@link ArchiveRecord#frames}.
+   */
+  record VersionFrame(
+      KeyInterval keys, int rowCount, int inlineIndex, @Nullable FrameReference stored) {}
 
   /**
    * How the names changed within a record.

@@ -1,6 +1,7 @@
 package org.nunatak.admin.backup;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClockCorrection;
 import org.nunatak.protocol.ClockState;
 import org.nunatak.protocol.EmbeddedSnapshotRanges;
@@ -23,6 +25,7 @@ final class ArchiveTimesBuilder {
   private final NavigableMap<Long, ClockCorrection> correctionsByPosition = new TreeMap<>();
   private final Set<ClockState.Jump> jumps;
   private final NavigableMap<Long, SnapshotRange> untimedRangesByStart = new TreeMap<>();
+  private final List<Attribution> attributions = new ArrayList<>();
   private long lastMillis;
 
   ArchiveTimesBuilder(ArchiveRecord.Times previous) {
@@ -50,8 +53,14 @@ final class ArchiveTimesBuilder {
       }
       positions.add(entry.position());
       epochMillis.add(millis);
+      attributions.add(entry.attribution());
       lastMillis = millis;
     }
+  }
+
+  /** Returns one for each position of {@link #buildTimes}. */
+  List<Attribution> getAttributions() {
+    return attributions;
   }
 
   ArchiveRecord.Times buildTimes() {

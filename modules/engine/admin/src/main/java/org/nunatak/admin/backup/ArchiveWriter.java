@@ -3,10 +3,12 @@ package org.nunatak.admin.backup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.job.ArchiveClock;
 import org.nunatak.admin.job.JobCheckpoint;
@@ -18,6 +20,7 @@ import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.RuleVersion;
 import org.nunatak.protocol.Timeline;
@@ -36,6 +39,7 @@ final class ArchiveWriter {
   private final StorageRoots roots;
   private final BackupWriter backupWriter;
   private final ChangeCollector collector;
+  private final ArchiveHistories histories;
   private final NamedSnapshotBackups nameBackups;
   private final ArchiveMonitor monitor;
   private final int backupNumber;
@@ -53,7 +57,9 @@ final class ArchiveWriter {
       StorageRoots roots,
       BackupWriter backupWriter,
       ChangeCollector collector,
+      ArchiveHistories histories,
       JobService jobs) {
+    this.histories = histories;
     this.job = job;
     this.roots = roots;
     this.backupWriter = backupWriter;
@@ -89,12 +95,19 @@ final class ArchiveWriter {
                 List.of(),
                 List.of(),
                 List.of(new RuleVersion(0, backup.accessRules(), backup.shapeBindings())),
+                null,
                 null);
   }
 
   /** Ends only by a failure. */
   JobResult archiveChanges(ArchiveClock clock) {
     backupWriter.checkHistory(last);
+    try (HistoryIndexer indexer = new HistoryIndexer(job.getId())) {
+      return runRounds(clock, indexer);
+    }
+  }
+
+  private JobResult runRounds(ArchiveClock clock, HistoryIndexer indexer) {
     long receiptCount = 0;
     while (true) {
       Stopwatch stopwatch = Stopwatch.createStarted();
@@ -107,10 +120,23 @@ final class ArchiveWriter {
             .storeReceipt(roots.openStore(location));
         receiptCount = recordCount;
       }
+      ArchiveRecord.History history = last.history();
       job.saveCheckpoint(
           new JobCheckpoint.Archive(
-              backupNumber, recordCount, last.getThroughTimestamp(), startMillis),
+              backupNumber,
+              recordCount,
+              last.getThroughTimestamp(),
+              startMillis,
+              history == null ? null : history.start()),
           position);
+      if (history != null) {
+        long indexedCount = recordCount;
+        indexer.requestUpdate(
+            indexedCount - history.start().sequence(),
+            deadline ->
+                histories.openIndex(
+                    job.getId(), location, history.start(), indexedCount, deadline));
+      }
       job.sleepFor(ROUND_INTERVAL.minus(stopwatch.elapsed()));
     }
   }
@@ -152,7 +178,7 @@ final class ArchiveWriter {
       ClusterCatalog catalog = new ClusterCatalog(reads.getGateway(), Deadline.createUnlimited());
       // The log may be released while the changes are collected. The history of the catalog is read
       // after the times, because it shows which of them were released.
-      ArchiveRecord.Times times = readTimes(window);
+      ArchiveTimesBuilder times = readTimes(window);
       ClusterCatalog.History history = catalog.readHistory(window, last.times().getEndMillis());
       Set<SnapshotName> archivedNames =
           last.nameHistory() == null && history.nameHistory() != null
@@ -163,21 +189,41 @@ final class ArchiveWriter {
           history.names().stream()
               .filter(name -> name.timestamp() < archiveId && !archivedNames.contains(name))
               .toList());
+      JobCheckpoint.HistoryStart historyStart = findHistoryStart();
       ChangeCollector.Changes changes =
-          collector.collectChanges(job, location, window, last.termDigests());
+          collector.collectChanges(job, location, window, last.termDigests(), historyStart != null);
       return new ArchiveRecord(
           last.clusterId(),
           getTimeline(),
           last.throughPosition(),
           window.through(),
-          times,
+          times.buildTimes(),
           changes.termDigests(),
           changes.frames(),
           changes.indexes(),
           history.names(),
           history.ruleVersions(),
-          history.nameHistory());
+          history.nameHistory(),
+          historyStart == null
+              ? null
+              : new ArchiveRecord.History(
+                  historyStart,
+                  Lists.transform(times.getAttributions(), Attribution::user),
+                  Lists.transform(times.getAttributions(), Attribution::message),
+                  changes.counts(),
+                  changes.versionFrames()));
     }
+  }
+
+  /** Returns null if the next record cannot have a history yet. */
+  private JobCheckpoint.@Nullable HistoryStart findHistoryStart() {
+    if (last.history() != null) {
+      return last.history().start();
+    }
+    return reads.getGateway().getClusterState().getMetadata().getClusterVersion() < 6
+        ? null
+        : new JobCheckpoint.HistoryStart(
+            archiveId, recordCount, last.throughPosition(), last.times().getEndMillis());
   }
 
   private boolean hasChanges(ArchiveRecord record) {
@@ -188,7 +234,7 @@ final class ArchiveWriter {
         || !record.ruleVersions().stream().allMatch(last.ruleVersions().getLast()::hasSameRules);
   }
 
-  private ArchiveRecord.Times readTimes(ChangeCollector.Window window) {
+  private ArchiveTimesBuilder readTimes(ChangeCollector.Window window) {
     ArchiveTimesBuilder times = new ArchiveTimesBuilder(last.times());
     for (long position = window.after(); position < window.through(); ) {
       LeaderMethods.HistoryPage page =
@@ -197,7 +243,7 @@ final class ArchiveWriter {
       times.addPage(page);
       position = page.lastPosition();
     }
-    return times.buildTimes();
+    return times;
   }
 
   private Timeline getTimeline() {

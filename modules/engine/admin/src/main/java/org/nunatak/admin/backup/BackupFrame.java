@@ -1,9 +1,11 @@
 package org.nunatak.admin.backup;
 
 import java.util.List;
+import org.nunatak.admin.MarkedVersions;
 import org.nunatak.lexicon.ShardDigest;
 import org.nunatak.protocol.AccessRules;
 import org.nunatak.protocol.ShapeRules;
+import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 import org.nunatak.term.TermBatch;
 
@@ -21,9 +23,12 @@ sealed interface BackupFrame {
   @Tag(0xA636)
   record End(LegacyManifest manifest) implements BackupFrame {}
 
-  /** In the archive, an SPO segment with all versions that a record has of its statements. */
+  /**
+   * In the archive, an SPO segment with all versions that a record has of its statements. See
+   * {@link MarkedVersions} for the second one, which only a record with a history has.
+   */
   @Tag(0xB121)
-  record Versions(byte[] segment) implements BackupFrame {}
+  record Versions(byte[] segment, @Since(6) byte[] redundantSegment) implements BackupFrame {}
 
   /** In a restore stream, an SPO segment of the previous snapshot that the next one lacks. */
   @Tag(0xB122)

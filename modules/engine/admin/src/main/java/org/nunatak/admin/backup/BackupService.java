@@ -59,6 +59,7 @@ public final class BackupService implements AutoCloseable {
   private final BackupJobs backupJobs;
   private final ExportJobs exportJobs;
   private final ChangeCollector changeCollector;
+  private final ArchiveHistories histories;
   private final RestoreLoader restoreLoader;
   private final StreamedRestoreJobs streamedRestores;
   private final LoadJobs loadJobs;
@@ -84,6 +85,8 @@ public final class BackupService implements AutoCloseable {
     backupJobs = new BackupJobs(roots, dispatcher, backupWriter, indexWriter);
     exportJobs = new ExportJobs(admin, roots, dispatcher);
     changeCollector = new ChangeCollector(reads, roots, dispatcher, indexWriter);
+    histories = new ArchiveHistories(gateway, roots);
+    admin.getHistory().setArchiveSource(histories::findHistory);
     restoreLoader = new RestoreLoader(reads, bulkWriters, roots, dispatcher);
     streamedRestores = new StreamedRestoreJobs(gateway);
     loadJobs = new LoadJobs(gateway, roots, dispatcher);
@@ -281,7 +284,7 @@ public final class BackupService implements AutoCloseable {
       JobRequest.Archive request = getArchiveRequest(job);
       job.saveCheckpoint(
           new JobCheckpoint.Archive(
-              backup.backupNumber(), 0, backup.timestamp(), request.epochMillis()),
+              backup.backupNumber(), 0, backup.timestamp(), request.epochMillis(), null),
           request.position());
     }
     return new ArchiveWriter(
@@ -291,6 +294,7 @@ public final class BackupService implements AutoCloseable {
             roots,
             backupWriter,
             changeCollector,
+            histories,
             jobs)
         .archiveChanges(jobs.getClock());
   }

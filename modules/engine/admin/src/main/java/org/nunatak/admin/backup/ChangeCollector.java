@@ -3,11 +3,15 @@ package org.nunatak.admin.backup;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.nunatak.admin.AdminReads;
+import org.nunatak.admin.ArchivedHistory;
+import org.nunatak.admin.ChangeFeed;
+import org.nunatak.admin.MarkedVersions;
 import org.nunatak.admin.StatementReader;
 import org.nunatak.admin.job.RunningJob;
 import org.nunatak.admin.job.TaskDispatcher;
@@ -21,7 +25,9 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Since;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.StoreView;
 
 /**
@@ -37,7 +43,7 @@ final class ChangeCollector {
 
   /**
    * The work of one node, which returns its frames if they take less than {@code inlineByteLimit},
-   * and else stores them.
+   * and else stores them. With {@code hasHistory}, it also marks and counts the net changes.
    */
   record Task(
       SharedLocation location,
@@ -45,11 +51,16 @@ final class ChangeCollector {
       Window window,
       List<Span> spans,
       List<IndexWriter.TermInterval> termIntervals,
-      int inlineByteLimit) {}
+      int inlineByteLimit,
+      @Since(6) boolean hasHistory) {}
 
   /** The changes of a task or of a window, and the digests of its shards. */
   record Changes(
-      List<byte[]> frames, List<IndexReference> indexes, List<ShardDigest> termDigests) {}
+      List<byte[]> frames,
+      List<IndexReference> indexes,
+      List<ShardDigest> termDigests,
+      @Since(6) List<ArchivedHistory.GraphCount> counts,
+      @Since(6) List<ArchiveRecord.VersionFrame> versionFrames) {}
 
   private record Plan(List<Task> tasks) {}
 
@@ -61,6 +72,7 @@ final class ChangeCollector {
   private final TaskDispatcher dispatcher;
   private final IndexWriter indexWriter;
   private final RangeReader.Operation<Window, StoreView.VersionChunk> versionRead;
+  private final RangeReader.Operation<ChangeFeed.Window, MarkedVersions.Chunk> markedVersionRead;
 
   ChangeCollector(
       AdminReads reads, StorageRoots roots, TaskDispatcher dispatcher, IndexWriter indexWriter) {
@@ -79,6 +91,7 @@ final class ChangeCollector {
                         window.after(),
                         window.through(),
                         READ_BYTE_LIMIT));
+    markedVersionRead = MarkedVersions.registerRead(reads);
     dispatcher.registerUrgentTask(COLLECT_CHANGES, this::runTask);
   }
 
@@ -87,13 +100,17 @@ final class ChangeCollector {
    * startDigests}.
    */
   Changes collectChanges(
-      RunningJob job, SharedLocation location, Window window, List<ShardDigest> startDigests) {
+      RunningJob job,
+      SharedLocation location,
+      Window window,
+      List<ShardDigest> startDigests,
+      boolean hasHistory) {
     // An attempt that repeats a window needs the same tasks, to reuse what they have stored.
     List<Task> tasks =
         job.retainValue(
-                List.of(window, startDigests),
+                List.of(window, startDigests, hasHistory),
                 Plan.class,
-                () -> planTasks(location, window, startDigests))
+                () -> planTasks(location, window, startDigests, hasHistory))
             .tasks();
     List<Changes> results =
         dispatcher.runTasks(job, COLLECT_CHANGES, tasks, task -> List.of(task.nodeId()));
@@ -102,13 +119,32 @@ final class ChangeCollector {
         tasks.stream().flatMap(task -> task.termIntervals().stream()),
         results.stream().flatMap(result -> result.termDigests().stream()),
         (interval, digest) -> digests.set(interval.shard(), digest));
+    GraphCounter counter = new GraphCounter();
+    List<byte[]> frames = new ArrayList<>();
+    List<ArchiveRecord.VersionFrame> versionFrames = new ArrayList<>();
+    for (Changes result : results) {
+      result.counts().forEach(counter::addCount);
+      for (ArchiveRecord.VersionFrame frame : result.versionFrames()) {
+        versionFrames.add(
+            new ArchiveRecord.VersionFrame(
+                frame.keys(),
+                frame.rowCount(),
+                frames.size() + frame.inlineIndex(),
+                frame.stored()));
+      }
+      frames.addAll(result.frames());
+    }
+    versionFrames.sort(Comparator.comparing(frame -> frame.keys().start()));
     return new Changes(
-        results.stream().flatMap(result -> result.frames().stream()).toList(),
+        frames,
         results.stream().flatMap(result -> result.indexes().stream()).toList(),
-        digests);
+        digests,
+        counter.listCounts(),
+        versionFrames);
   }
 
-  private Plan planTasks(SharedLocation location, Window window, List<ShardDigest> startDigests) {
+  private Plan planTasks(
+      SharedLocation location, Window window, List<ShardDigest> startDigests, boolean hasHistory) {
     RangeMap rangeMap = reads.getGateway().getClusterState().getRangeMap();
     int inlineByteLimit = FrameWriter.OBJECT_BYTE_LIMIT / Math.max(2, reads.getNodeCount());
     Map<Long, Task> tasksByNode = new TreeMap<>();
@@ -125,7 +161,8 @@ final class ChangeCollector {
                         window,
                         new ArrayList<>(),
                         new ArrayList<>(),
-                        inlineByteLimit));
+                        inlineByteLimit,
+                        hasHistory));
     if (window.through() > window.after()) {
       rangeMap
           .getRanges(Keyspace.SPO)
@@ -158,18 +195,24 @@ final class ChangeCollector {
             .map(interval ->
                 indexWriter.writeTerms(task.window().through(), interval, writer, frames::add))
             .toList();
+    GraphCounter counter = new GraphCounter();
+    Map<Integer, KeyInterval> keysByFrameIndex = new TreeMap<>();
     for (Span span : task.spans()) {
       AdminReads.scanSpan(
           span,
           remainder -> {
-            StoreView.VersionChunk chunk =
-                reads.readFirstRange(
-                    versionRead, task.window().through(), remainder, task.window());
-            int rowCount = StatementReader.countRows(chunk.data());
+            MarkedVersions.Chunk chunk = readChunk(task, remainder);
+            MarkedVersions versions = chunk.versions();
+            int rowCount = StatementReader.countRows(versions.segment());
             if (rowCount > 0) {
+              if (task.hasHistory()) {
+                keysByFrameIndex.put(frames.size(), counter.addVersions(versions));
+              }
               frames.add(
                   writer.addFrame(
-                      BackupStream.encodeFrame(new BackupFrame.Versions(chunk.data())),
+                      BackupStream.encodeFrame(
+                          new BackupFrame.Versions(
+                              versions.segment(), versions.redundantSegment())),
                       FrameReference.NO_SHARD,
                       rowCount));
             }
@@ -182,14 +225,49 @@ final class ChangeCollector {
     long decodedByteCount = frames.stream().mapToLong(FrameReference::getDecodedBytes).sum();
     if (decodedByteCount < task.inlineByteLimit()
         && writer.getPendingFrames().size() == frames.size()) {
-      return new Changes(writer.getPendingFrames(), List.of(), digests);
+      return new Changes(
+          writer.getPendingFrames(),
+          List.of(),
+          digests,
+          counter.listCounts(),
+          listVersionFrames(keysByFrameIndex, frames, /* isInline= */ true));
     }
-    FrameIndex index = new FrameIndex(writer.storeFrames(frames), digests, writer.getByteCount());
+    List<FrameReference> storedFrames = writer.storeFrames(frames);
+    FrameIndex index = new FrameIndex(storedFrames, digests, writer.getByteCount());
     if (!FrameIndex.FORMAT.createValue(store, indexName, index)) {
       // Another attempt has stored the same changes, perhaps in other frames.
       index = FrameIndex.FORMAT.readValue(store, indexName);
     }
     return new Changes(
-        List.of(), List.of(index.createReference(Span.ofAll(Keyspace.SPO), indexName)), digests);
+        List.of(),
+        List.of(index.createReference(Span.ofAll(Keyspace.SPO), indexName)),
+        digests,
+        counter.listCounts(),
+        listVersionFrames(keysByFrameIndex, storedFrames, /* isInline= */ false));
+  }
+
+  private MarkedVersions.Chunk readChunk(Task task, Span span) {
+    Window window = task.window();
+    if (task.hasHistory()) {
+      return reads.readFirstRange(
+          markedVersionRead,
+          window.through(),
+          span,
+          new ChangeFeed.Window(window.after(), window.through()));
+    }
+    StoreView.VersionChunk chunk =
+        reads.readFirstRange(versionRead, window.through(), span, window);
+    return new MarkedVersions.Chunk(new MarkedVersions(chunk.data(), new byte[0]), chunk.end());
+  }
+
+  private static List<ArchiveRecord.VersionFrame> listVersionFrames(
+      Map<Integer, KeyInterval> keysByFrameIndex, List<FrameReference> frames, boolean isInline) {
+    return keysByFrameIndex.entrySet().stream()
+        .map(entry -> {
+          FrameReference frame = frames.get(entry.getKey());
+          return new ArchiveRecord.VersionFrame(
+              entry.getValue(), frame.contentSize(), entry.getKey(), isInline ? null : frame);
+        })
+        .toList();
   }
 }

@@ -2,6 +2,7 @@ package org.nunatak.admin.backup;
 
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -23,6 +24,12 @@ record FrameReader(ObjectStore store) {
         frame -> BackupStream.checkFrameSize(frame.length(), byteLimit, frame.objectName()));
     readEncodedFrames(
         frames, encoded -> consumer.accept(BackupStream.decodeFrame(encoded, byteLimit)));
+  }
+
+  BackupFrame readFrame(FrameReference frame) {
+    List<BackupFrame> frames = new ArrayList<>();
+    readFrames(List.of(frame), BackupStream.FRAME_BYTE_LIMIT, frames::add);
+    return frames.getFirst();
   }
 
   /** Like {@link #readFrames}, without decoding. Adjacent frames share a request. */

@@ -73,8 +73,20 @@ public sealed interface JobCheckpoint {
    *
    * @param backupNumber the backup at which it starts
    * @param timestamp the last snapshot that can be restored
+   * @param historyStart null until a record has a history
    */
   @Tag(0xB112)
-  record Archive(int backupNumber, long recordCount, long timestamp, long epochMillis)
+  record Archive(
+      int backupNumber,
+      long recordCount,
+      long timestamp,
+      long epochMillis,
+      @Since(6) @Nullable HistoryStart historyStart)
       implements JobCheckpoint {}
+
+  /**
+   * The first record of an archive that has users and net changes, which follows {@code position}
+   * and {@code epochMillis}.
+   */
+  record HistoryStart(long archiveId, long sequence, long position, long epochMillis) {}
 }

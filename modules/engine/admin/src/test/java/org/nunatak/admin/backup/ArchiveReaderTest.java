@@ -420,6 +420,7 @@ final class ArchiveReaderTest {
             List.of(),
             names,
             List.of(new RuleVersion(0, AccessRules.EMPTY, List.of())),
+            null,
             null));
   }
 }
