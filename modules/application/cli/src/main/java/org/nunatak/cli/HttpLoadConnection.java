@@ -141,6 +141,13 @@ final class HttpLoadConnection implements LoadConnection {
   }
 
   @Override
+  public boolean prefersCompression() {
+    URI endpoint = client.getEndpoint();
+    return !"http".equals(endpoint.getScheme())
+        || !Set.of("localhost", "127.0.0.1", "[::1]").contains(String.valueOf(endpoint.getHost()));
+  }
+
+  @Override
   public String getUrl() {
     return client.getEndpoint().toString();
   }

@@ -80,6 +80,8 @@ class SecurityTest {
                   "POST /load/append-part",
                   "POST /load/begin-part",
                   "POST /load/close",
+                  "POST /load/compressed-part",
+                  "POST /load/compression",
                   "POST /load/end-part",
                   "POST /load/count",
                   "POST /load/intern",

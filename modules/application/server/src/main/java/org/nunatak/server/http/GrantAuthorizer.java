@@ -36,6 +36,7 @@ public final class GrantAuthorizer {
           .putAll("POST", "/revert", "/undo", "/cancel")
           .putAll("POST", "/load/nodes", "/load/open", "/load/poll", "/load/part", "/load/intern")
           .putAll("POST", "/load/quads", "/load/reserve", "/load/timeline")
+          .putAll("POST", "/load/compression", "/load/compressed-part")
           .putAll("POST", "/load/retract", "/load/snapshot", "/load/count", "/load/sort")
           .putAll("POST", "/load/share", "/load/stage", "/load/close", "/load/synchronize")
           .build();

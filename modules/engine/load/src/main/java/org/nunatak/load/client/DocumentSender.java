@@ -189,7 +189,7 @@ final class DocumentSender {
         };
     byte[] secondChunk = firstChunk == null ? null : pipe.takeChunk();
     if (secondChunk == null) {
-      return session.call(LoadMethods.SEND_PART, request, start);
+      return session.sendPart(request, start);
     }
     Long partId = session.call(LoadMethods.BEGIN_PART, request, _ -> {});
     if (partId == null) {

@@ -61,6 +61,11 @@ record InternalConnection(Gateway gateway, long nodeId, String user) implements 
   }
 
   @Override
+  public boolean prefersCompression() {
+    return nodeId != gateway.getNodeId();
+  }
+
+  @Override
   public String getUrl() {
     return "node " + nodeId;
   }

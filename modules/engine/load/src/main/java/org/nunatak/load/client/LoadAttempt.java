@@ -125,8 +125,8 @@ final class LoadAttempt implements AutoCloseable {
                     ? endpoint
                     : endpoint.connectTo(nodeList.urls().get(index)))
             .toList();
-    // These nodes are slow, or every query and commit waits for them. They parse only if no other
-    // node can, unless they are most nodes, as after the start of a cluster.
+    // Every query and commit waits for these nodes. They parse only if no other node can, unless
+    // they are most nodes.
     List<LoadConnection> avoidedNodes =
         nodes.size() > SessionPool.MAX_SESSION_COUNT
                 && 2 * nodeList.logNodeIndexes().size() < nodes.size()

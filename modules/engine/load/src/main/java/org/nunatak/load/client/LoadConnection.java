@@ -41,6 +41,11 @@ public interface LoadConnection {
     return this;
   }
 
+  /** Returns whether sending a byte costs more than compressing it. */
+  default boolean prefersCompression() {
+    return false;
+  }
+
   /** Names the node in messages. */
   String getUrl();
 

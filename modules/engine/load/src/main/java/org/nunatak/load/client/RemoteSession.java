@@ -2,6 +2,7 @@ package org.nunatak.load.client;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -16,6 +17,7 @@ import org.nunatak.load.protocol.LoadMethods.ScratchSpace;
 import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.LoadMethods.Staging;
+import org.nunatak.load.protocol.PartCompression;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -37,6 +39,7 @@ final class RemoteSession {
   private final LoadConnection connection;
   private final LoadConnection retryingConnection;
   private final OpenedSession session;
+  private final boolean compressesParts;
   private final ToIntFunction<RemoteSession> loadSessionCount;
   private final BooleanSupplier hasConnectedNode;
   private final BiConsumer<RemoteSession, StoreException> lossListener;
@@ -68,9 +71,38 @@ final class RemoteSession {
     this.loadSessionCount = loadSessionCount;
     this.hasConnectedNode = hasConnectedNode;
     this.lossListener = lossListener;
+    compressesParts = connection.prefersCompression() && canCompress(connection);
     session = connection.call(LoadMethods.OPEN_SESSION, loaderId, CONTROL_TIMEOUT);
     pollThread = Thread.ofPlatform().name("load-poll").daemon().unstarted(this::pollUntilClosed);
     pollThread.start();
+  }
+
+  private static boolean canCompress(LoadConnection connection) {
+    try {
+      return PartCompression.isAvailable()
+          && connection.call(LoadMethods.CHECK_COMPRESSION, Empty.INSTANCE, CONTROL_TIMEOUT);
+    } catch (StoreException failure) {
+      if (failure.getCode() != StoreException.Code.INVALID_INPUT) {
+        throw failure;
+      }
+      // The node runs release 0.5.0.
+      return false;
+    }
+  }
+
+  /** Like {@link #call}, for a part that takes one request. */
+  LoadMethods.@Nullable PartResult sendPart(LoadMethods.Part part, LoadConnection.BodyWriter text) {
+    if (!compressesParts) {
+      return call(LoadMethods.SEND_PART, part, text);
+    }
+    return call(
+        LoadMethods.SEND_COMPRESSED,
+        part,
+        output -> {
+          try (OutputStream compressor = PartCompression.compressOutput(output)) {
+            text.writeBody(compressor);
+          }
+        });
   }
 
   /** Returns whether the input, rather than the node, caused {@code failure}. */

@@ -38,6 +38,14 @@ public final class LoadMethods {
   public static final RpcMethod<Empty, ScratchSpace> GET_SCRATCH_SPACE =
       RpcMethod.of("space", Empty.class, ScratchSpace.class);
 
+  /** Returns whether the node accepts {@link #SEND_COMPRESSED}. Release 0.5.0 lacks it. */
+  public static final RpcMethod<Empty, Boolean> CHECK_COMPRESSION =
+      RpcMethod.of("compression", Empty.class, Boolean.class);
+
+  /** Like {@link #SEND_PART}, with the bytes in {@link PartCompression}. */
+  public static final RpcMethod<Part, PartResult> SEND_COMPRESSED =
+      RpcMethod.of("compressed-part", Part.class, PartResult.class);
+
   /** The bytes of the part follow the request. */
   public static final RpcMethod<Part, PartResult> SEND_PART =
       RpcMethod.of("part", Part.class, PartResult.class);
@@ -106,7 +114,7 @@ public final class LoadMethods {
    * The base URLs of the nodes in joining order.
    *
    * @param localIndex the index of the node that answered, or -1
-   * @param logNodeIndexes the log voters, dedicated relays and slow nodes among the nodes
+   * @param logNodeIndexes the log voters and dedicated relays among the nodes
    * @param isReady whether that node is in contact with the cluster
    */
   public record NodeList(

@@ -30,6 +30,7 @@ import org.nunatak.load.protocol.InternalLoadMethods;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.NodeList;
 import org.nunatak.load.protocol.LoadMethods.OpenedSession;
+import org.nunatak.load.protocol.PartCompression;
 import org.nunatak.load.protocol.RequestFrames;
 import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.shuffle.ShuffleServer;
@@ -149,6 +150,15 @@ public final class LoadService implements AutoCloseable {
         (part, body, user) ->
             getSession(part.sessionId(), user)
                 .addPart(part, body.input(), body.deadline(), signer.createEnvelopes(user)));
+    bind(LoadMethods.CHECK_COMPRESSION, (_, _, _) -> PartCompression.isAvailable());
+    bind(
+        LoadMethods.SEND_COMPRESSED,
+        (part, body, user) -> {
+          LoadSession session = getSession(part.sessionId(), user);
+          try (InputStream text = PartCompression.decompressInput(body.input())) {
+            return session.addPart(part, text, body.deadline(), signer.createEnvelopes(user));
+          }
+        });
     bind(
         LoadMethods.BEGIN_PART,
         (part, _, user) ->
@@ -355,9 +365,7 @@ public final class LoadService implements AutoCloseable {
 
   private boolean isAvoided(long nodeId) {
     ClusterState state = gateway.getClusterState();
-    return state.getLogVoters().contains(nodeId)
-        || state.isDedicatedNode(nodeId)
-        || gateway.getPeerMonitor().getHealth().isSlow(nodeId);
+    return state.getLogVoters().contains(nodeId) || state.isDedicatedNode(nodeId);
   }
 
   private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll, LoadUser user) {

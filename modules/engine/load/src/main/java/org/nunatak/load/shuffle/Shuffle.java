@@ -159,8 +159,7 @@ public final class Shuffle {
     TaskQueue queue =
         new TaskQueue(
             spans,
-            (nodeId, span) ->
-                rangeMap.findRange(span.keyspace(), span.getStart()).isStoredOn(nodeId),
+            span -> Set.copyOf(rangeMap.findRange(span.keyspace(), span.getStart()).getReplicas()),
             System::nanoTime);
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     if (queue.isComplete()) {

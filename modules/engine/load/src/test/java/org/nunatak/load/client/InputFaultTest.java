@@ -3,6 +3,9 @@ package org.nunatak.load.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.io.CountingOutputStream;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -152,6 +155,57 @@ class InputFaultTest {
       assertThatThrownBy(load::run)
           .hasMessageContaining("cannot be sent again, because spooling is off");
     }
+  }
+
+  /** Compresses its parts, and records the size of each request by its method. */
+  private record CompressingConnection(LoadConnection node, Multiset<String> byteCounts)
+      implements LoadConnection {
+    @Override
+    public byte[] sendRequest(String methodName, BodyWriter body, Duration timeout) {
+      return node.sendRequest(
+          methodName,
+          output -> {
+            CountingOutputStream counter = new CountingOutputStream(output);
+            body.writeBody(counter);
+            byteCounts.add(methodName, (int) counter.getCount());
+          },
+          timeout);
+    }
+
+    @Override
+    public boolean prefersCompression() {
+      return true;
+    }
+
+    @Override
+    public LoadConnection connectTo(String url) {
+      return new CompressingConnection(node.connectTo(url), byteCounts);
+    }
+
+    @Override
+    public String getUrl() {
+      return node.getUrl();
+    }
+  }
+
+  @Test
+  void compressesItsParts() throws Exception {
+    byte[] text =
+        IntStream.range(0, 5000)
+            .mapToObj(LINE::formatted)
+            .collect(Collectors.joining())
+            .getBytes(StandardCharsets.UTF_8);
+    Multiset<String> byteCounts = ConcurrentHashMultiset.create();
+    LoadConnection connection = new CompressingConnection(cluster.connect(0), byteCounts);
+    LoadOptions options =
+        new LoadOptions(
+            RdfFormat.NTRIPLES, GRAPH, null, List.of(), false, false, null, null, null, 32 << 10);
+    try (BulkLoad load =
+        new BulkLoad(connection, List.of("-"), new ByteArrayInputStream(text), options, _ -> {})) {
+      assertThat(load.run().statementCount()).isEqualTo(5000);
+    }
+    assertThat(byteCounts.count(LoadMethods.SEND_PART.name())).isZero();
+    assertThat(byteCounts.count(LoadMethods.SEND_COMPRESSED.name())).isBetween(1, text.length / 4);
   }
 
   /** Refuses the first transmission of each request for a part, as an overloaded node would. */
