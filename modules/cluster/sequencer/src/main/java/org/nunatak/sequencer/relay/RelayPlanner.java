@@ -1,5 +1,9 @@
 package org.nunatak.sequencer.relay;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,7 +45,14 @@ public final class RelayPlanner {
         listMembers(state).stream()
             .filter(node -> !excludedIds.contains(node.getNodeId()))
             .toList();
-    int relayCount = countRelays(state, members.size());
+    List<NodeInfo> allMembers = listMembers(state);
+    // The relays of a failed zone are not replaced, so that the other zones keep their groups.
+    int relayCount =
+        Math.min(
+            countRelays(state, members.size()),
+            Math.ceilDiv(
+                countRelays(state, allMembers.size()) * countZones(members),
+                Math.max(1, countZones(allMembers))));
     Set<Long> currentIds =
         currentRelays.stream().map(NodeInfo::getNodeId).collect(Collectors.toSet());
     List<NodeInfo> candidates = new ArrayList<>(members);
@@ -71,6 +82,7 @@ public final class RelayPlanner {
    * get different relays where possible, so that a failed relay delays only a minority of them.
    * Otherwise a node keeps its relay in {@code currentRelaysByNode}, because a change costs two TLS
    * handshakes. The {@code suspectedIds} cost a relay nothing, so the others are divided first.
+   * That moves no node out of its zone, because the relay of a returning zone is still cold.
    */
   public static List<List<NodeInfo>> assignGroups(
       ClusterState state,
@@ -89,6 +101,7 @@ public final class RelayPlanner {
     List<NodeInfo> members = listMembers(state);
     int capacity = Math.ceilDiv(members.size(), relays.size());
     int reachableCapacity = Math.ceilDiv(members.size() - suspectedIds.size(), relays.size());
+    Map<String, Integer> sharesByZone = divideZones(members, relays);
     int[] reachableCounts = new int[groups.size()];
     Map<Long, Set<Long>> coVotersByNode = findCoVoters(state.getRangeMap());
     List<Peer> relayPeers =
@@ -113,13 +126,16 @@ public final class RelayPlanner {
       }
       boolean isReachable = !suspectedIds.contains(node.getNodeId());
       int currentIndex = findCurrentIndex.applyAsInt(node);
+      int zoneCapacity = Math.max(reachableCapacity, Math.min(capacity, sharesByZone.getOrDefault(node.zone(), 0)));
       int bestIndex =
           Collections.min(
               IntStream.range(0, groups.size()).boxed().toList(),
               Comparator.<Integer>comparingInt(index -> conflictCounts[index])
                   .thenComparing(index ->
                       isReachable
-                          ? reachableCounts[index] >= reachableCapacity
+                          ? reachableCounts[index]
+                              >= (relays.get(index).zone().equals(node.zone())
+                                  ? zoneCapacity : reachableCapacity)
                           : groups.get(index).size() > capacity)
                   .thenComparing(index -> !relays.get(index).zone().equals(node.zone()))
                   .thenComparing(index -> index != currentIndex)
@@ -141,6 +157,18 @@ public final class RelayPlanner {
         ? Math.min(
             candidateCount, Math.max(2 * factor, Math.ceilDiv(reachableMemberCount, GROUP_SIZE)))
         : factor * (int) Math.max(1, Math.round(Math.sqrt(listMembers(state).size()) / factor));
+  }
+
+  /** Returns the group size at which the relays of each zone serve all of its members. */
+  private static Map<String, Integer> divideZones(List<NodeInfo> members, List<NodeInfo> relays) {
+    Multiset<String> memberZones = HashMultiset.create(Lists.transform(members, NodeInfo::zone));
+    Multiset<String> relayZones = HashMultiset.create(Lists.transform(relays, NodeInfo::zone));
+    return Maps.toMap(
+        relayZones, zone -> Math.ceilDiv(memberZones.count(zone), relayZones.count(zone)));
+  }
+
+  private static int countZones(List<NodeInfo> nodes) {
+    return (int) nodes.stream().map(NodeInfo::zone).distinct().count();
   }
 
   /** A log voter reads its own log and reports directly. */

@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.relay;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import com.google.common.collect.Maps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -128,6 +130,26 @@ final class RelayPlannerTest {
             assertThat(group)
                 .filteredOn(node -> !suspectedIds.contains(node.getNodeId()))
                 .hasSizeLessThanOrEqualTo(24));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 48})
+  void aZoneThatFailsAndReturnsChangesNoRelayInOtherZones(int nodeCount) {
+    ClusterState state = createState(nodeCount, 3);
+    List<NodeInfo> relays = RelayPlanner.chooseRelays(state, NODE_LIMIT, Set.of(), List.of());
+    Map<Long, Peer> relaysByNode =
+        mapRelays(RelayPlanner.assignGroups(state, relays, Map.of(), Set.of()));
+    List<Long> failedIds =
+        relaysByNode.keySet().stream().filter(nodeId -> nodeId % 3 == 0).sorted().toList();
+    Map<Long, Peer> expected = Maps.filterKeys(relaysByNode, nodeId -> nodeId % 3 != 0);
+
+    for (int count = failedIds.size(); count >= 0; count--) {
+      Set<Long> suspectedIds = Set.copyOf(failedIds.subList(0, count));
+      relays = RelayPlanner.chooseRelays(state, NODE_LIMIT, suspectedIds, relays);
+      relaysByNode =
+          mapRelays(RelayPlanner.assignGroups(state, relays, relaysByNode, suspectedIds));
+      assertThat(relaysByNode).as("with %d suspected nodes", count).containsAllEntriesOf(expected);
+    }
   }
 
   private static ClusterState createDedicatedState() {
