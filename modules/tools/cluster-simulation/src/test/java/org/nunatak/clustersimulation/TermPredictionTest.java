@@ -1,5 +1,7 @@
 package org.nunatak.clustersimulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -76,6 +78,33 @@ final class TermPredictionTest {
 
     assertThat(result.refusalCount()).isLessThan(5);
     assertThat(result.countLookupMessages()).isLessThan(40);
+  }
+
+  @Test
+  void onlyTheLeaderReadsTheLexiconForItsFilter() {
+    CommitTraffic traffic = new CommitTraffic(1, 21);
+    traffic.storeTerms(20_000);
+    Member leader = traffic.findLeader();
+    Set<Member> readers = new HashSet<>();
+    for (Member member : traffic.getContext().cluster().listMembers()) {
+      member
+          .getSession()
+          .getTransport()
+          .setCallDelay(
+              "lexicon.readHashes",
+              () -> {
+                readers.add(member);
+                return CompletableFuture.completedFuture(null);
+              });
+    }
+    traffic.runCommits(50, Duration.ofSeconds(6));
+    assertThat(readers).containsExactly(leader);
+
+    leader.getMachine().crash();
+    traffic.runCommits(50, Duration.ofSeconds(3));
+
+    assertThat(readers).hasSize(2);
+    assertThat(traffic.runCommits(200, Duration.ofSeconds(1)).countLookupMessages()).isLessThan(40);
   }
 
   @Test

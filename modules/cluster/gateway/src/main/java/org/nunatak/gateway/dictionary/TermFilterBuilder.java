@@ -1,5 +1,7 @@
 package org.nunatak.gateway.dictionary;
 
+import org.nunatak.protocol.Futures;
+import java.util.concurrent.atomic.AtomicLong;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds the {@link TermFilter} of a node that leads or is likely to, by polling the hashes of each
- * shard's further terms. The filter is only in memory. Thread-safe.
+ * Builds the {@link TermFilter} of the leader, by polling the hashes of each shard's further terms.
+ * The filter is only in memory. A dedicated voter keeps it for its next leadership. Thread-safe.
  */
 public final class TermFilterBuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(TermFilterBuilder.class);
@@ -56,9 +58,12 @@ public final class TermFilterBuilder {
   private static final int MIN_SPARE_CAPACITY = 1 << 11;
 
   /**
-   * A shard with more terms is not read from its start during a load, which may outgrow it again.
+   * A shard that outgrows its filter is read again. This is the capacity of the next filter in
+   * multiples of its terms, during a load, so that all readings total 4/3 of the last one.
    */
-  private static final long LARGE_SHARD_TERM_COUNT = 1 << 16;
+  private static final double LOAD_GROWTH_FACTOR = 4;
+
+  private static final double GROWTH_FACTOR = 1.25;
 
   /** A dedicated voter has no memtables and no lexicon of its own. */
   private static final int DEDICATED_HEAP_DIVISOR = 2;
@@ -78,16 +83,14 @@ public final class TermFilterBuilder {
   /** The filter of the first {@code termCount} terms of a shard. */
   private static final class ShardFilter {
     final BlockedBloomFilter hashes;
-    final long capacity;
     final long byteCount;
     long termCount;
 
     /** A position at which the shard had no further term. */
     long position = NO_POSITION;
 
-    ShardFilter(long capacity, long bitsPerTerm) {
-      this.capacity = capacity;
-      byteCount = capacity * bitsPerTerm / Byte.SIZE;
+    ShardFilter(long byteCount) {
+      this.byteCount = byteCount;
       hashes = new BlockedBloomFilter(byteCount);
     }
   }
@@ -99,7 +102,7 @@ public final class TermFilterBuilder {
   /** Used by one poll at a time. */
   private final @Nullable ShardFilter[] shards = new ShardFilter[TermIds.SHARD_COUNT];
 
-  private long polledTermCount;
+  private final AtomicLong polledTermCount = new AtomicLong();
 
   /** Set on the event loop, and cleared when the poll has ended. */
   private volatile boolean isPolling;
@@ -137,7 +140,7 @@ public final class TermFilterBuilder {
       return;
     }
     isPolling = true;
-    polledTermCount = 0;
+    polledTermCount.set(0);
     CompletableFuture.completedFuture(heartbeat)
         .thenComposeAsync(this::pollShards, context.environment().getBulkReadExecutor())
         .whenComplete((_, _) -> {
@@ -148,17 +151,19 @@ public final class TermFilterBuilder {
   }
 
   private Duration choosePollInterval() {
-    if (polledTermCount == 0 && filter != null) {
+    if (polledTermCount.get() == 0 && filter != null) {
       return IDLE_POLL_INTERVAL;
     }
-    return polledTermCount > SMALL_POLL_TERM_COUNT ? SHORT_POLL_INTERVAL : POLL_INTERVAL;
+    return polledTermCount.get() > SMALL_POLL_TERM_COUNT ? SHORT_POLL_INTERVAL : POLL_INTERVAL;
   }
 
   private CompletableFuture<Void> pollShards(Heartbeat heartbeat) {
     TermFilter current = filter;
     if (!isFilterUseful()) {
-      Arrays.fill(shards, null);
-      publishFilter();
+      if (!context.getState().isDedicatedVoter(context.self().nodeId())) {
+        Arrays.fill(shards, null);
+        publishFilter();
+      }
     } else if (current == null || current.position() < heartbeat.committedPosition()) {
       return readPages(heartbeat.committedPosition());
     }
@@ -169,11 +174,10 @@ public final class TermFilterBuilder {
   private boolean isFilterUseful() {
     ClusterState state = context.getState();
     Heartbeat heartbeat = context.leaderTracker().getLastHeartbeat();
-    long nodeId = context.self().nodeId();
     return state.getMetadata().getClusterVersion() >= 6
         && state.getNodes().size() > state.getReplicationFactor()
-        && (state.isDedicatedVoter(nodeId)
-            || (heartbeat != null && heartbeat.leader().nodeId() == nodeId));
+        && heartbeat != null
+        && heartbeat.leader().nodeId() == context.self().nodeId();
   }
 
   /**
@@ -189,63 +193,79 @@ public final class TermFilterBuilder {
     Request request = new Request(firstIndexByShard);
     return hashRead
         .read(position, List.of(Span.ofAll(Keyspace.LEXICON)), _ -> request, READ_TIMEOUT)
+        .thenCompose(parts -> Futures.collect(parts.stream().map(this::addResponse).toList()))
         .thenComposeAsync(
-            parts -> {
-              boolean hasFurtherTerms = false;
-              for (RangeReader.Part<Response> part : parts) {
-                for (Chunk chunk : part.response().chunks()) {
-                  hasFurtherTerms |= addChunk(chunk, part.response().position());
-                }
-              }
+            results -> {
               publishFilter();
-              return hasFurtherTerms && isFilterUseful()
+              return results.contains(true) && isFilterUseful()
                   ? readPages(context.leaderTracker().getCommittedPosition())
                   : CompletableFuture.completedFuture(null);
             },
             context.environment().getBulkReadExecutor());
   }
 
-  /** Returns whether the shard's filter needs further hashes at once. */
+  /**
+   * Completes with whether a filter needs further hashes at once. The parts of a read have distinct
+   * shards, so they are added in parallel.
+   */
+  private CompletableFuture<Boolean> addResponse(RangeReader.Part<Response> part) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          boolean hasFurtherTerms = false;
+          for (Chunk chunk : part.response().chunks()) {
+            hasFurtherTerms |= addChunk(chunk, part.response().position());
+          }
+          return hasFurtherTerms;
+        },
+        context.environment().getBulkReadExecutor());
+  }
+
   private boolean addChunk(Chunk chunk, long position) {
     ShardFilter shard = shards[chunk.shard()];
-    boolean mayStartOver =
-        chunk.termCount() <= LARGE_SHARD_TERM_COUNT || context.getState().getLoads().isEmpty();
+    long byteLimit = getShardByteLimit();
+    if (countBytes(chunk.termCount(), MIN_BITS_PER_TERM) > byteLimit) {
+      shards[chunk.shard()] = null;
+      return false;
+    }
     // Beyond its capacity, a filter only has more false positives.
     if (shard == null
-        || chunk.termCount() > (mayStartOver ? shard.capacity : shard.capacity * 3 / 2)) {
-      shards[chunk.shard()] = mayStartOver ? createShardFilter(chunk.termCount()) : null;
-      return shards[chunk.shard()] != null;
+        || (countBytes(chunk.termCount(), MAX_BITS_PER_TERM) > shard.byteCount
+            && shard.byteCount * GROWTH_FACTOR <= byteLimit)
+        || countBytes(chunk.termCount(), MIN_BITS_PER_TERM) > shard.byteCount) {
+      // The published filter would keep each replaced one on the heap.
+      filter = null;
+      shards[chunk.shard()] = null;
+      shards[chunk.shard()] =
+          new ShardFilter(
+              Math.min(byteLimit, countBytes(chooseCapacity(chunk.termCount()), MAX_BITS_PER_TERM)));
+      return true;
     }
     for (int hash : chunk.hashes()) {
       shard.hashes.addHash(hash);
     }
     shard.termCount += chunk.hashes().length;
-    polledTermCount += chunk.hashes().length;
+    polledTermCount.addAndGet(chunk.hashes().length);
     if (shard.termCount >= chunk.termCount()) {
       shard.position = Math.max(shard.position, position);
     }
     return shard.termCount < chunk.termCount();
   }
 
-  /** Returns null if the filter would exceed its share of the heap. */
-  private @Nullable ShardFilter createShardFilter(long termCount) {
-    long capacity = termCount + Math.max(MIN_SPARE_CAPACITY, termCount / 4);
+  private long chooseCapacity(long termCount) {
+    double factor = context.getState().getLoads().isEmpty() ? GROWTH_FACTOR : LOAD_GROWTH_FACTOR;
+    return Math.max(termCount + MIN_SPARE_CAPACITY, (long) (termCount * factor));
+  }
+
+  private long getShardByteLimit() {
     int divisor =
         context.getState().isDedicatedVoter(context.self().nodeId())
             ? DEDICATED_HEAP_DIVISOR
             : HEAP_DIVISOR;
-    long bitLimit =
-        context.environment().getMemory().getHeapBytes()
-            / divisor
-            / TermIds.SHARD_COUNT
-            * Byte.SIZE;
-    long bitsPerTerm = Math.min(MAX_BITS_PER_TERM, bitLimit / capacity);
-    if (bitsPerTerm < MIN_BITS_PER_TERM) {
-      return null;
-    }
-    // The published filter would keep each replaced one on the heap.
-    filter = null;
-    return new ShardFilter(capacity, bitsPerTerm);
+    return context.environment().getMemory().getHeapBytes() / divisor / TermIds.SHARD_COUNT;
+  }
+
+  private static long countBytes(long termCount, int bitsPerTerm) {
+    return termCount * bitsPerTerm / Byte.SIZE;
   }
 
   private void publishFilter() {
