@@ -23,6 +23,12 @@ public record LogFetch(
     long filterVersion,
     @Nullable List<Span> filter) {
 
+  /**
+   * A subscriber that is further behind has been absent. No commit is likely to wait for it, so it
+   * catches up over the bulk connection and at a low priority.
+   */
+  public static final int BACKLOG_ENTRY_COUNT = 1 << 13;
+
   public static final RpcMethod<LogFetch, Response> METHOD =
       RpcMethod.ofControl("log.fetch", LogFetch.class, Response.class);
 

@@ -78,7 +78,7 @@ public final class LogSubscription {
   private boolean hasPostponedTimeout;
   private boolean isPacing;
 
-  /** Whether the awaited attempt transfers a large entry, which no other source would do faster. */
+  /** Whether the awaited attempt is a bulk transfer, which no other source would do faster. */
   private boolean isTransferring;
 
   private int timeoutCount;
@@ -143,8 +143,14 @@ public final class LogSubscription {
     if (source == null) {
       return;
     }
-    Attempt attempt = createAttempt(source, false);
     LogFetch fetch = subscriber.createRequest(source);
+    if (isBypass(source)
+        && leaderTracker.getCommittedPosition() - fetch.afterPosition()
+            > LogFetch.BACKLOG_ENTRY_COUNT) {
+      fetchLargePart(source, fetch);
+      return;
+    }
+    Attempt attempt = createAttempt(source, false);
     CompletableFuture<LogStream.Part> lastPart =
         isDirect(source)
             ? transport
@@ -173,9 +179,9 @@ public final class LogSubscription {
         lastPart, loop, part -> handleLastPart(attempt, part), _ -> recordFailure(attempt));
   }
 
-  private void fetchLargePart(Source source) {
+  private void fetchLargePart(Source source, LogFetch fetch) {
     Attempt attempt = createAttempt(source, true);
-    LogStream request = new LogStream(subscriber.createRequest(source), self, attempt.number());
+    LogStream request = new LogStream(fetch, self, attempt.number());
     awaitLastPart(
         attempt,
         transport.call(
@@ -218,7 +224,7 @@ public final class LogSubscription {
         && (awaitedAttempt == null || !isTransferring)
         && subscriber.isAt(part.afterPosition(), part.afterHash())
         && subscriber.isReady()) {
-      fetchLargePart(attempt.source());
+      fetchLargePart(attempt.source(), subscriber.createRequest(attempt.source()));
       return;
     }
     if (attempt.number() == lastAttemptNumber) {

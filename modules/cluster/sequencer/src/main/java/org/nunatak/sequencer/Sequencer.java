@@ -172,8 +172,7 @@ public final class Sequencer implements AutoCloseable {
         RaftLog.open(
             environment, loop, directory, transport, self.peer(), isFounder, new LogListener());
     servedLog = new VoterLog(log, committedLog);
-    logServer =
-        new LogServer(loop, environment.getIoExecutor(), servedLog, transport.getClusterVersion());
+    logServer = new LogServer(environment, loop, servedLog, transport.getClusterVersion());
     tailServer = new TailServer(loop, environment.getIoExecutor(), servedLog);
     transport.register(
         ChangeWindow.METHOD,

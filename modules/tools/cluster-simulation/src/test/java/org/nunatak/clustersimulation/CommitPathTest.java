@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.Pacing;
 import org.nunatak.protocol.RelayFanOut;
 import org.nunatak.simulatedruntime.Simulation;
@@ -102,6 +104,37 @@ final class CommitPathTest {
       assertThat(snapshots.getLatencyMillis(0.5)).isLessThan(4);
       assertThat(snapshots.getLatencyMillis(1)).isLessThan(30);
     }
+  }
+
+  @Test
+  void aReturningZoneFetchesItsBacklogInBulkAndDelaysNoCommit() {
+    CommitTraffic traffic = new CommitTraffic(1, 21);
+    SimulatedCluster cluster = traffic.getContext().cluster();
+    String leaderZone = traffic.findLeader().getZone();
+    String zone =
+        cluster.listMembers().stream()
+            .map(Member::getZone)
+            .filter(other -> !other.equals(leaderZone))
+            .findFirst()
+            .orElseThrow();
+    Map<Boolean, List<Member>> membersByFailure =
+        cluster.listMembers().stream()
+            .collect(Collectors.partitioningBy(member -> member.getZone().equals(zone)));
+    traffic.setClientMembers(membersByFailure.get(false));
+    traffic.runCommits(500, Duration.ofSeconds(2));
+    membersByFailure.get(true).forEach(member -> member.getMachine().crash());
+    traffic.runCommits(2000, Duration.ofSeconds(1));
+    CommitTraffic.Result absent = traffic.runCommits(2000, Duration.ofSeconds(3));
+
+    membersByFailure.get(true).forEach(cluster::startMember);
+    traffic.getContext().simulation().getNetwork().setDuplicationProbability(0.05);
+    CommitTraffic.Result returning = traffic.runCommits(2000, Duration.ofSeconds(2));
+
+    assertThat(returning.messageCounts())
+        .containsKey(LogStream.FROM_VOTER.createBulkMethod().name());
+    assertThat(returning.failureCount()).isZero();
+    assertThat(returning.getMeanMillis()).isLessThan(absent.getMeanMillis() + 1);
+    assertThat(traffic.findLeader().getZone()).as("once settled").isEqualTo(leaderZone);
   }
 
   @Test

@@ -1,19 +1,19 @@
 package org.nunatak.gateway.dictionary;
 
-import org.nunatak.protocol.Futures;
-import java.util.concurrent.atomic.AtomicLong;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.BlockedBloomFilter;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
@@ -237,7 +237,8 @@ public final class TermFilterBuilder {
       shards[chunk.shard()] = null;
       shards[chunk.shard()] =
           new ShardFilter(
-              Math.min(byteLimit, countBytes(chooseCapacity(chunk.termCount()), MAX_BITS_PER_TERM)));
+              Math.min(
+                  byteLimit, countBytes(chooseCapacity(chunk.termCount()), MAX_BITS_PER_TERM)));
       return true;
     }
     for (int hash : chunk.hashes()) {

@@ -20,6 +20,7 @@ import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
 import org.nunatak.runtime.ClusterVersion;
+import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.sequencer.committed.IndexedRecord;
 
@@ -42,6 +43,7 @@ public final class LogServer {
       LogFetch request, RecordFilter filter, CompletableFuture<LogFetch.Response> future) {}
 
   private final Executor ioExecutor;
+  private final Executor backlogExecutor;
 
   /** Decodes one entry at a time, because each decoding copies a long term. */
   private final Executor largeEntryExecutor;
@@ -52,8 +54,9 @@ public final class LogServer {
   private final Map<Long, Subscription> subscriptionsByNode = new HashMap<>();
 
   public LogServer(
-      EventLoop loop, Executor ioExecutor, ServedLog log, ClusterVersion clusterVersion) {
-    this.ioExecutor = ioExecutor;
+      Environment environment, EventLoop loop, ServedLog log, ClusterVersion clusterVersion) {
+    ioExecutor = environment.getIoExecutor();
+    backlogExecutor = environment.getBulkReadExecutor();
     largeEntryExecutor = MoreExecutors.newSequentialExecutor(ioExecutor);
     this.log = log;
     batchChanges = new BatchChanges(log, clusterVersion);
@@ -130,10 +133,12 @@ public final class LogServer {
 
   private void answerFetch(Fetch fetch) {
     LogFetch request = fetch.request();
-    if (log.getLastPosition() - request.afterPosition() <= ServedLog.RECENT_ENTRY_COUNT) {
+    long entryCount = log.getLastPosition() - request.afterPosition();
+    if (entryCount <= ServedLog.RECENT_ENTRY_COUNT) {
       filterEntries(fetch, ioExecutor);
     } else {
-      ioExecutor.execute(() -> filterEntries(fetch, Runnable::run));
+      (entryCount > LogFetch.BACKLOG_ENTRY_COUNT ? backlogExecutor : ioExecutor)
+          .execute(() -> filterEntries(fetch, Runnable::run));
     }
   }
 

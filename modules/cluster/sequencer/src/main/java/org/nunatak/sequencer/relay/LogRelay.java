@@ -60,7 +60,7 @@ final class LogRelay {
     log =
         new RelayLog(
             environment.getMemory().getSystemAccount().openChild("the relayed log"), state);
-    server = new LogServer(loop, environment.getIoExecutor(), log, transport.getClusterVersion());
+    server = new LogServer(environment, loop, log, transport.getClusterVersion());
     subscription =
         new LogSubscription(
             loop,

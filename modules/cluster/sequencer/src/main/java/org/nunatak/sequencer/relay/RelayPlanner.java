@@ -1,9 +1,9 @@
 package org.nunatak.sequencer.relay;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -126,7 +126,9 @@ public final class RelayPlanner {
       }
       boolean isReachable = !suspectedIds.contains(node.getNodeId());
       int currentIndex = findCurrentIndex.applyAsInt(node);
-      int zoneCapacity = Math.max(reachableCapacity, Math.min(capacity, sharesByZone.getOrDefault(node.zone(), 0)));
+      int zoneCapacity =
+          Math.max(
+              reachableCapacity, Math.min(capacity, sharesByZone.getOrDefault(node.zone(), 0)));
       int bestIndex =
           Collections.min(
               IntStream.range(0, groups.size()).boxed().toList(),
@@ -135,7 +137,8 @@ public final class RelayPlanner {
                       isReachable
                           ? reachableCounts[index]
                               >= (relays.get(index).zone().equals(node.zone())
-                                  ? zoneCapacity : reachableCapacity)
+                                  ? zoneCapacity
+                                  : reachableCapacity)
                           : groups.get(index).size() > capacity)
                   .thenComparing(index -> !relays.get(index).zone().equals(node.zone()))
                   .thenComparing(index -> index != currentIndex)

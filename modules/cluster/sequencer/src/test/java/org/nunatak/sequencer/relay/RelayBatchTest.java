@@ -14,6 +14,7 @@ import org.nunatak.protocol.LogFetch;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.ClusterVersion;
+import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.memory.NodeMemory;
@@ -49,9 +50,10 @@ final class RelayBatchTest {
         new RelayLog(
             NodeMemory.getStandalone().getSystemAccount().openChild("relay"),
             () -> ClusterState.EMPTY);
-    EventLoop loop = new Simulation(1).addNode("relay").getEnvironment().createEventLoop("control");
+    Environment environment = new Simulation(1).addNode("relay").getEnvironment();
+    EventLoop loop = environment.createEventLoop("control");
     LogServer server =
-        new LogServer(loop, Runnable::run, log, new ClusterVersion(ProgramVersion.CURRENT));
+        new LogServer(environment, loop, log, new ClusterVersion(ProgramVersion.CURRENT));
     for (long base : new long[] {10, 20}) {
       log.addEntries(
           LongStream.rangeClosed(1, 3)

@@ -23,6 +23,7 @@ import org.nunatak.protocol.Span;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Peer;
 import org.nunatak.runtime.ClusterVersion;
+import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.ProgramVersion;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.sequencer.delivery.LogServer;
@@ -60,10 +61,11 @@ final class RelayDeliveryBenchmark {
     log =
         new RelayLog(NodeMemory.getStandalone().getSystemAccount().openChild("relay"), () -> state);
     log.addEntries(List.of(new LogEntry(position, position, new byte[0])));
+    Environment environment = new Simulation(1).addNode("relay").getEnvironment();
     server =
         new LogServer(
-            new Simulation(1).addNode("relay").getEnvironment().createEventLoop("control"),
-            Runnable::run,
+            environment,
+            environment.createEventLoop("control"),
             log,
             new ClusterVersion(ProgramVersion.CURRENT));
     for (int nodeId = 1; nodeId <= MEMBER_COUNT; nodeId++) {
