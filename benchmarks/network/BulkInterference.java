@@ -8,24 +8,29 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import jdk.net.ExtendedSocketOptions;
 
 /**
- * Measures how bulk transfers and busy cores delay small calls between separate machines. All
+ * Measures how bulk transfers delay small calls between separate machines. All
  * machines switch between the variants in the same seconds, and the first prints the result.
  *
  * <p>Run on each machine: {@code java BulkInterference.java INDEX PORT REPETITIONS HOST...}
@@ -35,48 +40,39 @@ public final class BulkInterference {
   private static final long SETTLING_MILLIS = 300;
   private static final int PROBE_BYTES = 400;
   private static final int PROBES_PER_SECOND = 300;
-  private static final int CHUNK_BYTES = 1 << 16;
-  private static final int SMALL_BUFFER_BYTES = 1 << 16;
-  private static final int BURST_BYTES = 6_000_000;
-  private static final int MAX_QUEUED_BYTES = 4 * BURST_BYTES;
+  private static final int CHUNK_BYTES = 59_000;
+  private static final int BURST_BYTES = 4_000_000;
+  private static final int MAX_QUEUED_BYTES = 16 * BURST_BYTES;
 
-  private enum Role { PROBE, BULK, RESULT }
+  /** A small cluster has several connections per peer, to resemble a large one. */
+  private static final int MIN_BULK_CONNECTION_COUNT = 40;
 
-  /** The arguments of chrt and renice for the threads that keep cores busy. */
-  private enum Policy {
-    NONE("-o", 0), DEFAULT("-o", 0), BATCH("-b", 15), IDLE("-i", 15);
+  private enum Role { PROBE, BULK, SMALL_BULK, ACKNOWLEDGED_BULK, RESULT }
 
-    final String option;
-    final int niceValue;
-
-    Policy(String option, int niceValue) {
-      this.option = option;
-      this.niceValue = niceValue;
-    }
-  }
-
-  /** Rates are in MB/s per machine. A {@code pacingRate} of 0 sends each burst at once. */
-  private record Variant(
-      String name, int rate, boolean isFannedOut, int pacingRate, boolean hasSmallBuffer,
-      Policy policy) {}
+  /**
+   * Limits of 0 are absent.
+   *
+   * @param rate the offered MB/s per machine, in bursts that are spread over all connections
+   * @param pacingRate the MB/s at which a burst is sent
+   * @param bufferKibibytes SO_SNDBUF, which Linux doubles
+   * @param windowKibibytes the bytes of all connections that their receivers have not yet read
+   */
+  private record Variant(int rate, int pacingRate, int bufferKibibytes, int windowKibibytes) {}
 
   private static final List<Variant> VARIANTS = List.of(
-      new Variant("idle", 0, true, 0, false, Policy.NONE),
-      new Variant("busy cores, nice 0", 0, true, 0, false, Policy.DEFAULT),
-      new Variant("busy cores, batch", 0, true, 0, false, Policy.BATCH),
-      new Variant("busy cores, idle policy", 0, true, 0, false, Policy.IDLE),
-      new Variant("100 MB/s to all", 100, true, 0, false, Policy.NONE),
-      new Variant("100 MB/s to all, paced at 150", 100, true, 150, false, Policy.NONE),
-      new Variant("100 MB/s to all, paced at 300", 100, true, 300, false, Policy.NONE),
-      new Variant("100 MB/s to one", 100, false, 0, false, Policy.NONE),
-      new Variant("100 MB/s to one, paced at 150", 100, false, 150, false, Policy.NONE),
-      new Variant("100 MB/s to one, small buffer", 100, false, 0, true, Policy.NONE),
-      new Variant("100 MB/s to all, batch", 100, true, 0, false, Policy.BATCH),
-      new Variant("100 MB/s to all, idle policy", 100, true, 0, false, Policy.IDLE),
-      new Variant("100 MB/s to all, paced at 150, idle", 100, true, 150, false, Policy.IDLE),
-      new Variant("300 MB/s to all, paced at 300", 300, true, 300, false, Policy.NONE),
-      new Variant("unlimited", 5000, true, 0, false, Policy.NONE),
-      new Variant("unlimited, small buffer", 5000, true, 0, true, Policy.NONE));
+      new Variant(0, 0, 0, 0),
+      new Variant(100, 0, 0, 0),
+      new Variant(100, 0, 48, 0),
+      new Variant(100, 0, 16, 0),
+      new Variant(100, 150, 48, 0),
+      new Variant(100, 0, 48, 1024),
+      new Variant(100, 0, 48, 512),
+      new Variant(1000, 0, 0, 0),
+      new Variant(1000, 0, 48, 0),
+      new Variant(1000, 0, 16, 0),
+      new Variant(1000, 150, 48, 0),
+      new Variant(1000, 0, 48, 1024),
+      new Variant(1000, 0, 48, 512));
 
   private final List<Integer> schedule = new ArrayList<>();
   private final List<List<Long>> roundTripNanos = new ArrayList<>();
@@ -84,6 +80,9 @@ public final class BulkInterference {
   private final BlockingQueue<long[][]> results = new LinkedBlockingQueue<>();
   private final AtomicLong nextSendNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final Lock windowLock = new ReentrantLock(true);
+  private final Condition windowOpened = windowLock.newCondition();
+  private int unacknowledgedChunkCount;
   private final int port;
   private volatile long startMillis = Long.MAX_VALUE;
 
@@ -110,7 +109,7 @@ public final class BulkInterference {
     String ownHost = hosts.get(index);
     ServerSocket listener =
         new ServerSocket(port, 1000, InetAddress.getByName(ownHost.startsWith("127.") ? ownHost : "0.0.0.0"));
-    long proposedStartMillis = System.currentTimeMillis() + 8000;
+    long proposedStartMillis = System.currentTimeMillis() + 12_000;
     startThread(() -> {
       while (true) {
         Socket socket = listener.accept();
@@ -118,27 +117,24 @@ public final class BulkInterference {
       }
     });
     List<DataOutputStream> probeStreams = new ArrayList<>();
-    List<BlockingQueue<Integer>> queues = new ArrayList<>();
-    List<BlockingQueue<Integer>> smallBufferQueues = new ArrayList<>();
-    Socket collector = connect(hosts.getFirst(), Role.RESULT, false);
+    Map<Role, List<BlockingQueue<Integer>>> queues = new EnumMap<>(Role.class);
+    Socket collector = connect(hosts.getFirst(), Role.RESULT);
     long agreedStartMillis = new DataInputStream(collector.getInputStream()).readLong();
     for (String host : hosts) {
       if (!host.equals(hosts.get(index))) {
-        Socket socket = connect(host, Role.PROBE, false);
+        Socket socket = connect(host, Role.PROBE);
         probeStreams.add(new DataOutputStream(socket.getOutputStream()));
         startThread(() -> receiveProbes(socket));
-        queues.add(startSender(connect(host, Role.BULK, false)));
-        smallBufferQueues.add(startSender(connect(host, Role.BULK, true)));
+        for (int count = 0; count < MIN_BULK_CONNECTION_COUNT; count += hosts.size() - 1) {
+          for (Role role : List.of(Role.BULK, Role.SMALL_BULK, Role.ACKNOWLEDGED_BULK)) {
+            queues.computeIfAbsent(role, _ -> new ArrayList<>()).add(startSender(connect(host, role), role));
+          }
+        }
       }
     }
     startMillis = agreedStartMillis;
-    for (Policy policy : List.of(Policy.DEFAULT, Policy.BATCH, Policy.IDLE)) {
-      for (int core = 0; core < Runtime.getRuntime().availableProcessors(); core++) {
-        startThread(() -> keepCoreBusy(policy));
-      }
-    }
     startThread(() -> sendProbes(probeStreams));
-    startThread(() -> sendBursts(queues, smallBufferQueues));
+    startThread(() -> sendBursts(queues));
     Thread.sleep(startMillis + (schedule.size() + 1) * SLICE_MILLIS - System.currentTimeMillis());
     long[][] result = new long[VARIANTS.size() + 1][];
     for (int variant = 0; variant < VARIANTS.size(); variant++) {
@@ -175,14 +171,11 @@ public final class BulkInterference {
     return isMeasured ? getVariantIndex(millis) : -1;
   }
 
-  private Socket connect(String host, Role role, boolean hasSmallBuffer) throws Exception {
+  private Socket connect(String host, Role role) throws Exception {
     for (int attempt = 0; ; attempt++) {
       Socket socket = new Socket();
       try {
         socket.setTcpNoDelay(true);
-        if (hasSmallBuffer) {
-          socket.setSendBufferSize(SMALL_BUFFER_BYTES);
-        }
         socket.connect(new InetSocketAddress(host, port));
         socket.getOutputStream().write(role.ordinal());
         return socket;
@@ -200,15 +193,28 @@ public final class BulkInterference {
     socket.setTcpNoDelay(true);
     DataInputStream input = new DataInputStream(socket.getInputStream());
     byte[] buffer = new byte[2 * CHUNK_BYTES];
-    switch (Role.values()[input.readByte()]) {
+    Role role = Role.values()[input.readByte()];
+    switch (role) {
       case PROBE -> {
         while (true) {
           input.readFully(buffer, 0, PROBE_BYTES);
           socket.getOutputStream().write(buffer, 0, PROBE_BYTES);
         }
       }
-      case BULK -> {
-        for (int byteCount = 0; byteCount >= 0; byteCount = input.read(buffer)) {
+      case BULK, SMALL_BULK, ACKNOWLEDGED_BULK -> {
+        for (long totalBytes = 0; ; ) {
+          int byteCount = input.read(buffer);
+          if (byteCount < 0) {
+            return;
+          }
+          if (role == Role.ACKNOWLEDGED_BULK) {
+            socket.getOutputStream().write(
+                buffer, 0, (int) ((totalBytes + byteCount) / CHUNK_BYTES - totalBytes / CHUNK_BYTES));
+          } else if (role == Role.SMALL_BULK) {
+            // A sender with room for only one segment would wait for the delayed acknowledgement.
+            socket.setOption(ExtendedSocketOptions.TCP_QUICKACK, true);
+          }
+          totalBytes += byteCount;
           int variant = getMeasuredVariantIndex();
           if (variant >= 0) {
             receivedBytes.addAndGet(variant, byteCount);
@@ -242,43 +248,72 @@ public final class BulkInterference {
     }
   }
 
-  private void sendBursts(
-      List<BlockingQueue<Integer>> queues, List<BlockingQueue<Integer>> smallBufferQueues) {
+  private void sendBursts(Map<Role, List<BlockingQueue<Integer>>> queues) {
     while (true) {
       Variant variant = getVariant();
       if (variant.rate() > 0 && queuedBytes.get() < MAX_QUEUED_BYTES) {
-        List<BlockingQueue<Integer>> targets = variant.hasSmallBuffer() ? smallBufferQueues : queues;
-        if (!variant.isFannedOut()) {
-          targets = List.of(targets.get(ThreadLocalRandom.current().nextInt(targets.size())));
-        }
-        for (BlockingQueue<Integer> target : targets) {
-          queuedBytes.addAndGet(BURST_BYTES / targets.size());
-          target.add(BURST_BYTES / targets.size());
+        List<BlockingQueue<Integer>> targets = queues.get(getRole(variant));
+        for (int chunk = 0; chunk < BURST_BYTES / CHUNK_BYTES; chunk++) {
+          queuedBytes.addAndGet(CHUNK_BYTES);
+          targets.get(ThreadLocalRandom.current().nextInt(targets.size())).add(CHUNK_BYTES);
         }
       }
       LockSupport.parkNanos(drawIntervalNanos(Math.max(100, variant.rate()) * 1e6 / BURST_BYTES));
     }
   }
 
-  private BlockingQueue<Integer> startSender(Socket socket) {
+  private static Role getRole(Variant variant) {
+    if (variant.windowKibibytes() > 0) {
+      return Role.ACKNOWLEDGED_BULK;
+    }
+    return variant.bufferKibibytes() > 0 ? Role.SMALL_BULK : Role.BULK;
+  }
+
+  private BlockingQueue<Integer> startSender(Socket socket, Role role) {
     BlockingQueue<Integer> queue = new LinkedBlockingQueue<>();
+    Semaphore connectionWindow = new Semaphore(2);
     byte[] chunk = new byte[CHUNK_BYTES];
     ThreadLocalRandom.current().nextBytes(chunk);
     startThread(() -> {
+      while (socket.getInputStream().read() >= 0) {
+        connectionWindow.release();
+        windowLock.lock();
+        unacknowledgedChunkCount--;
+        windowOpened.signal();
+        windowLock.unlock();
+      }
+    });
+    startThread(() -> {
       while (true) {
-        int remainingBytes = queue.take();
-        while (remainingBytes > 0) {
-          int byteCount = Math.min(remainingBytes, CHUNK_BYTES);
-          if (getVariant().rate() > 0) {
-            awaitSendTime(byteCount);
-            socket.getOutputStream().write(chunk, 0, byteCount);
+        int byteCount = queue.take();
+        Variant variant = getVariant();
+        if (variant.rate() > 0 && getRole(variant) == role) {
+          if (role != Role.BULK) {
+            socket.setSendBufferSize(variant.bufferKibibytes() << 10);
           }
-          remainingBytes -= byteCount;
-          queuedBytes.addAndGet(-byteCount);
+          if (role == Role.ACKNOWLEDGED_BULK) {
+            connectionWindow.acquire();
+            awaitWindow((variant.windowKibibytes() << 10) / CHUNK_BYTES);
+          }
+          awaitSendTime(byteCount);
+          socket.getOutputStream().write(chunk);
         }
+        queuedBytes.addAndGet(-byteCount);
       }
     });
     return queue;
+  }
+
+  private void awaitWindow(int chunkLimit) throws InterruptedException {
+    windowLock.lock();
+    try {
+      while (unacknowledgedChunkCount >= chunkLimit) {
+        windowOpened.await();
+      }
+      unacknowledgedChunkCount++;
+    } finally {
+      windowLock.unlock();
+    }
   }
 
   private void awaitSendTime(int byteCount) {
@@ -288,20 +323,6 @@ public final class BulkInterference {
       long durationNanos = byteCount * 1000L / pacingRate;
       long endNanos = nextSendNanos.updateAndGet(next -> Math.max(next, nowNanos) + durationNanos);
       LockSupport.parkNanos(endNanos - durationNanos - nowNanos);
-    }
-  }
-
-  /** Computes for 20 ms on average and then sleeps for 10 ms, while {@code policy} is selected. */
-  private void keepCoreBusy(Policy policy) throws Exception {
-    String threadId = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString();
-    new ProcessBuilder("renice", "" + policy.niceValue, "-p", threadId).start().waitFor();
-    new ProcessBuilder("chrt", policy.option, "-p", "0", threadId).start().waitFor();
-    while (true) {
-      long endNanos = System.nanoTime() + drawIntervalNanos(50);
-      while (System.nanoTime() < endNanos && getVariant().policy() == policy) {
-        ThreadLocalRandom.current().nextLong();
-      }
-      Thread.sleep(getVariant().policy() == policy ? 10 : 100);
     }
   }
 
@@ -315,13 +336,13 @@ public final class BulkInterference {
     }
     double seconds =
         schedule.size() / VARIANTS.size() * (SLICE_MILLIS - SETTLING_MILLIS * 4 / 3) / 1000.0;
-    System.out.printf("Median of %d machines: MB/s; round trip p50, p90, p99 in ms%n", machines.size());
+    System.out.printf("Median of %d machines: MB/s; round trip p50, p90, p97, p99 in ms%n", machines.size());
     for (int index = 0; index < VARIANTS.size(); index++) {
       int variant = index;
-      System.out.printf("%-38s %6.0f", VARIANTS.get(variant).name(), computeMedian(
+      System.out.printf("%-82s %6.0f", VARIANTS.get(variant), computeMedian(
           machines.stream().mapToLong(result -> result[VARIANTS.size()][variant]).toArray())
           / 1e6 / seconds);
-      for (double quantile : new double[] {0.5, 0.9, 0.99}) {
+      for (double quantile : new double[] {0.5, 0.9, 0.97, 0.99}) {
         System.out.printf(" %6.1f", computeMedian(machines.stream()
             .map(result -> result[variant])
             .filter(sorted -> sorted.length > 0)
