@@ -291,14 +291,6 @@ final class SegmentRun implements TermRun {
   }
 
   @Override
-  public void prefetchCandidate(int hash, ReadBuffers buffers) {
-    if (file.isCacheCold()) {
-      int offset = findOffset(hash, buffers, _ -> true);
-      buffers.prefetchSum += offset < 0 ? 0 : prefetchTerm(offset);
-    }
-  }
-
-  @Override
   public void prefetchScan(int firstOffset, int offset) {
     if ((offset - firstOffset) % SCAN_STEP_TERM_COUNT == 0 && file.isCacheCold()) {
       int firstBlock = offset >>> TermBlock.TERM_SHIFT;

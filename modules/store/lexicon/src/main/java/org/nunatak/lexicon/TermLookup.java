@@ -15,7 +15,7 @@ import org.nunatak.term.TermSignature;
  * the cache misses overlap. The caller pins the runs.
  */
 final class TermLookup {
-  private static final int GROUP_SIZE = 32;
+  private static final int GROUP_SIZE = 64;
 
   /** Decides the ID of a term that is absent. */
   @FunctionalInterface
@@ -31,13 +31,18 @@ final class TermLookup {
     int shard;
     TermRun[] runs = {};
 
-    /** The runs before this one end before the search start. */
-    int firstRunIndex;
+    /** The size of the shard before the search. */
+    long termCount;
 
-    /**
-     * One bit for each of the first runs, set if the search start or its filter rules the term out.
-     */
-    long excludedRuns;
+    /** The run to search next. */
+    int runIndex;
+
+    /** The first offset in that run whose slot matches the hash, or -1. */
+    int offset;
+
+    TermRun getRun() {
+      return runs[runIndex];
+    }
   }
 
   private final ShardTable shards;
@@ -63,8 +68,11 @@ final class TermLookup {
 
     Probe[] probes = new Probe[Math.min(GROUP_SIZE, ids.length)];
     Arrays.setAll(probes, _ -> new Probe());
+    Probe[] pending = new Probe[probes.length];
+    Probe[] candidates = new Probe[probes.length];
     for (int groupStart = 0; groupStart < ids.length; groupStart += GROUP_SIZE) {
       int groupSize = Math.min(GROUP_SIZE, ids.length - groupStart);
+      int pendingCount = 0;
       for (int index = 0; index < groupSize; index++) {
         Probe probe = probes[index];
         probe.termIndex = (int) probeKeys[groupStart + index];
@@ -72,11 +80,27 @@ final class TermLookup {
         probe.fullHash = hashes[probe.termIndex];
         probe.hash = (int) probe.fullHash;
         probe.runs = shards.getRuns(probe.shard);
-        skipRunsBefore(starts.indexByShard()[probe.shard], probe);
+        probe.termCount =
+            probe.runs.length == 0 ? 0 : probe.runs[probe.runs.length - 1].getEndIndex();
+        probe.runIndex = findFirstRun(probe.runs, starts.indexByShard()[probe.shard]);
+        if (probe.runIndex < probe.runs.length) {
+          pending[pendingCount++] = probe;
+        }
       }
-      selectCandidates(probes, groupSize);
+      // The oldest run is the largest, so most terms that exist need no other filter.
+      while (pendingCount > 0) {
+        int candidateCount = selectCandidates(pending, pendingCount, candidates);
+        for (int index = 0; index < candidateCount; index++) {
+          Probe probe = candidates[index];
+          ids[probe.termIndex] = findId(terms, probe, probe.getRun());
+        }
+        pendingCount = advanceProbes(pending, pendingCount, ids);
+      }
       for (int index = 0; index < groupSize; index++) {
-        ids[probes[index].termIndex] = findId(terms, probes[index], absentTermHandler);
+        Probe probe = probes[index];
+        if (ids[probe.termIndex] == TermIds.UNBOUND) {
+          ids[probe.termIndex] = resolveAbsentTerm(terms, probe, absentTermHandler);
+        }
       }
     }
     return ids;
@@ -104,68 +128,86 @@ final class TermLookup {
     return sortedKeys;
   }
 
-  private static void skipRunsBefore(long startIndex, Probe probe) {
+  private static int findFirstRun(TermRun[] runs, long startIndex) {
     int runIndex = 0;
-    // A run that ends exactly at the start may still grow.
-    while (runIndex < Math.min(probe.runs.length, Long.SIZE - 1)
-        && probe.runs[runIndex].getEndIndex() < startIndex) {
+    while (runIndex < runs.length && runs[runIndex].getEndIndex() <= startIndex) {
       runIndex++;
     }
-    probe.firstRunIndex = runIndex;
-    probe.excludedRuns = (1L << runIndex) - 1;
+    return runIndex;
   }
 
-  /** Applies the filters, and prefetches what the remaining runs will read. */
-  private void selectCandidates(Probe[] probes, int probeCount) {
+  /**
+   * Fills {@code candidates} with the probes whose current run has a matching slot, prefetches those
+   * terms, and returns their number. Each loop has one independent cache miss per probe.
+   */
+  private int selectCandidates(Probe[] probes, int probeCount, Probe[] candidates) {
     int prefetchSum = 0;
     for (int index = 0; index < probeCount; index++) {
-      Probe probe = probes[index];
-      for (int runIndex = probe.firstRunIndex; runIndex < probe.runs.length; runIndex++) {
-        prefetchSum += probe.runs[runIndex].prefetchFilter(probe.hash);
-      }
+      prefetchSum += probes[index].getRun().prefetchFilter(probes[index].hash);
     }
+    int passedCount = 0;
     for (int index = 0; index < probeCount; index++) {
-      Probe probe = probes[index];
-      for (int runIndex = probe.firstRunIndex;
-          runIndex < Math.min(probe.runs.length, Long.SIZE);
-          runIndex++) {
-        if (probe.runs[runIndex].mayContain(probe.hash)) {
-          prefetchSum += probe.runs[runIndex].prefetchSlots(probe.hash);
-        } else {
-          probe.excludedRuns |= 1L << runIndex;
-        }
-      }
+      candidates[passedCount] = probes[index];
+      passedCount += probes[index].getRun().mayContain(probes[index].hash) ? 1 : 0;
+    }
+    for (int index = 0; index < passedCount; index++) {
+      prefetchSum += candidates[index].getRun().prefetchSlots(candidates[index].hash);
+    }
+    int candidateCount = 0;
+    for (int index = 0; index < passedCount; index++) {
+      Probe probe = candidates[index];
+      probe.offset = probe.getRun().findOffset(probe.hash, buffers, _ -> true);
+      candidates[candidateCount] = probe;
+      candidateCount += probe.offset >= 0 ? 1 : 0;
+    }
+    for (int index = 0; index < candidateCount; index++) {
+      prefetchSum += candidates[index].getRun().prefetchAddress(candidates[index].offset);
+    }
+    for (int index = 0; index < candidateCount; index++) {
+      prefetchSum += candidates[index].getRun().prefetchTerm(candidates[index].offset);
     }
     buffers.prefetchSum += prefetchSum;
-    for (int index = 0; index < probeCount; index++) {
-      Probe probe = probes[index];
-      for (int runIndex = 0; runIndex < Math.min(probe.runs.length, Long.SIZE); runIndex++) {
-        if ((probe.excludedRuns & 1L << runIndex) == 0) {
-          probe.runs[runIndex].prefetchCandidate(probe.hash, buffers);
-        }
-      }
-    }
+    return candidateCount;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Runs have identity.
-  private long findId(TermBatch terms, Probe probe, AbsentTermHandler absentTermHandler) {
-    byte[] data = terms.data();
-    int start = terms.getStart(probe.termIndex);
-    int end = terms.getEnd(probe.termIndex);
-    // An earlier term of the group may have added a run.
-    TermRun[] runs = shards.getRuns(probe.shard);
-    for (int runIndex = 0; runIndex < runs.length; runIndex++) {
-      TermRun run = runs[runIndex];
-      boolean isCandidate =
-          (runIndex < Math.min(probe.runs.length, Long.SIZE) && run == probe.runs[runIndex])
-              ? (probe.excludedRuns & 1L << runIndex) == 0
-              : run.mayContain(probe.hash);
-      int offset = isCandidate ? run.findTerm(data, start, end, probe.hash, buffers) : -1;
-      if (offset >= 0) {
-        return TermIds.createMintedId(data[start], run.getFirstIndex() + offset, probe.shard);
+  /** Keeps the probes that have no ID yet and a further run, and returns their number. */
+  private static int advanceProbes(Probe[] probes, int probeCount, long[] ids) {
+    int remainingCount = 0;
+    for (int index = 0; index < probeCount; index++) {
+      Probe probe = probes[index];
+      if (ids[probe.termIndex] == TermIds.UNBOUND && ++probe.runIndex < probe.runs.length) {
+        probes[remainingCount++] = probe;
       }
     }
-    return absentTermHandler.handleTerm(data, start, end, probe.shard, probe.fullHash);
+    return remainingCount;
+  }
+
+  /** First searches the terms that were added since the search, as by earlier ones of its group. */
+  private long resolveAbsentTerm(TermBatch terms, Probe probe, AbsentTermHandler handler) {
+    TermRun[] runs = shards.getRuns(probe.shard);
+    for (int runIndex = runs.length - 1;
+        runIndex >= 0 && runs[runIndex].getEndIndex() > probe.termCount;
+        runIndex--) {
+      long id = findId(terms, probe, runs[runIndex]);
+      if (id != TermIds.UNBOUND) {
+        return id;
+      }
+    }
+    return handler.handleTerm(
+        terms.data(),
+        terms.getStart(probe.termIndex),
+        terms.getEnd(probe.termIndex),
+        probe.shard,
+        probe.fullHash);
+  }
+
+  private long findId(TermBatch terms, Probe probe, TermRun run) {
+    int start = terms.getStart(probe.termIndex);
+    int offset =
+        run.findTerm(terms.data(), start, terms.getEnd(probe.termIndex), probe.hash, buffers);
+    return offset < 0
+        ? TermIds.UNBOUND
+        : TermIds.createMintedId(terms.data()[start], run.getFirstIndex() + offset, probe.shard);
   }
 
   long findId(TermSignature signature) {

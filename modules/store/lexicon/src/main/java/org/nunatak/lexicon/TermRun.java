@@ -72,9 +72,6 @@ sealed interface TermRun permits MemoryRun, SegmentRun {
   /** Like {@link #prefetchFilter}, for the bytes that {@link #readTerm} will read. */
   int prefetchTerm(int offset);
 
-  /** Starts the disk read of the term that {@link #findTerm} will compare, if there is one. */
-  default void prefetchCandidate(int hash, ReadBuffers buffers) {}
-
   /** Reads ahead for a reader that began at {@code firstOffset} and is now at {@code offset}. */
   default void prefetchScan(int firstOffset, int offset) {}
 }
