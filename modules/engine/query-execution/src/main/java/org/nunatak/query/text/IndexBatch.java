@@ -22,7 +22,7 @@ final class IndexBatch {
   private static final int HASH_COUNT = TermIds.SHARD_COUNT * TermBytes.HASHES_PER_SHARD;
 
   /** Shorter terms count as this size, because a segment's heap usage also follows their number. */
-  private static final int MIN_MEAN_TERM_BYTES = 48;
+  static final int MIN_MEAN_TERM_BYTES = 48;
 
   /** Consecutive terms of one shard, with their {@link TermBytes#computeShardedHash}. */
   private record Slice(TermBatch terms, long firstCounter, int[] hashes) {}

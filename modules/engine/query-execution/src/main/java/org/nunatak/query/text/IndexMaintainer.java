@@ -67,6 +67,9 @@ final class IndexMaintainer implements AutoCloseable {
   /** Exceeds a new segment, so that it is not deleted at once. */
   private final long spareBytes;
 
+  /** The most terms in a new segment. */
+  private final int batchTermCount;
+
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final Set<Integer> suspectedShards = ConcurrentHashMap.newKeySet();
   private volatile @Nullable IndexAssignment cachedAssignment;
@@ -94,6 +97,7 @@ final class IndexMaintainer implements AutoCloseable {
     int batchBytes =
         Math.clamp(
             gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BATCH_BYTE, 1 << 19, 1 << 26);
+    batchTermCount = batchBytes / IndexBatch.MIN_MEAN_TERM_BYTES;
     spareBytes = Math.max(MIN_SPARE_BYTES, 2L * batchBytes);
     index =
         new TextIndex(gateway.getLocalLexicon(), directory, batchBytes, memory, this::finishStep);
@@ -219,7 +223,17 @@ final class IndexMaintainer implements AutoCloseable {
     BitSet allShards = findOwnShards(/* includesStandby= */ true);
     boolean hasStandbySpace =
         STANDBY_SPACE_FACTOR * index.estimateFileBytes(allShards) + spareBytes <= byteLimit;
-    if ((hasStandbySpace && copySegment(allShards)) || addSharedSegment()) {
+    if (hasStandbySpace && copySegment(allShards)) {
+      chargeStep();
+      return true;
+    }
+    // Small segments would have to be merged, and their offers would expire before they are copied.
+    if (isParsingLoad()
+        && System.nanoTime() - lastSegmentNanos < MAX_SEGMENT_INTERVAL.toNanos()
+        && index.countUnindexedTerms(primaryShards) < 2L * batchTermCount) {
+      return false;
+    }
+    if (addSharedSegment()) {
       chargeStep();
       lastSegmentNanos = System.nanoTime();
       return true;
@@ -303,7 +317,7 @@ final class IndexMaintainer implements AutoCloseable {
     return isEnabled
         && canGrow
         && shards != null
-        && index.countUnindexedTerms(shards) >= MIN_SHARED_TERM_COUNT;
+        && (isParsingLoad() || index.countUnindexedTerms(shards) >= MIN_SHARED_TERM_COUNT);
   }
 
   private boolean addSegment(BitSet shards) throws IOException {
@@ -348,7 +362,11 @@ final class IndexMaintainer implements AutoCloseable {
 
   /** Unlike {@link #isLoading}, this includes the parsing, during which the terms arrive. */
   private boolean isReceivingLoad() {
-    return isLoading() || gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD).isActive();
+    return isLoading() || isParsingLoad();
+  }
+
+  private boolean isParsingLoad() {
+    return !isLoading() && gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD).isActive();
   }
 
   private boolean isLoading() {
