@@ -64,6 +64,7 @@ class Options:
     load_rate: int
     delta_triples: int | None
     night_loaders: int
+    revision: int
     after_load: int
     down_time: int | None
     analytic_clients: int
@@ -185,6 +186,7 @@ def parse_steps(description: str, step_names: list[str], default_steps: list[str
         type=int,
         help="its size, instead of 5%% of the graph or --duration at --load-rate",
     )
+    add("--revision", type=int, default=0, help="replaces a named graph by this revision of it")
     add("--night-loaders", type=int, default=20, help="hosts that load it, at most")
     add("--after-load", type=int, default=0, help="seconds that a workload outlasts it, at least")
     add("--down-time", type=int, help="seconds after which killed nodes are restarted")

@@ -13,6 +13,9 @@ from options import NodeAddress, Options
 QUERY_CLIENT_COUNT = 400
 COMMIT_CLIENT_COUNT = 150
 DELTA_DIVISOR = 20
+REPLACED_GRAPH = "http://example.org/life/source"
+# A night that no run reaches, so that the named graph has terms of its own.
+REPLACED_NIGHT = 20
 
 
 def select_leader(status: Status) -> list[str]:
@@ -112,7 +115,8 @@ def create_load_command(options: Options, plan: LoadPlan, node: NodeAddress) -> 
         source = f"({' && '.join(generators)})"
     else:
         delta = [
-            f"--night={plan.night}",
+            f"--night={REPLACED_NIGHT if options.revision else plan.night}",
+            *([f"--revision={options.revision}"] if options.revision else []),
             f"--delta-triples={get_triple_count(options, plan.night)}",
         ]
         source = format_command(*generate, *delta, f"--shard={index}/{count}")
@@ -122,6 +126,7 @@ def create_load_command(options: Options, plan: LoadPlan, node: NodeAddress) -> 
     load = format_command(
         *[options.get_server_program(), "load", f"--endpoint={options.get_url(node)}"],
         *[f"--join={plan.name}", f"--shard={index}/{count}", "--format=ntriples"],
+        *([f"--graph={REPLACED_GRAPH}", "--replace"] if plan.night and options.revision else []),
         f"--spool-dir={options.directory}" if plan.is_spooled else "--no-spool",
         "-",
     )

@@ -89,6 +89,13 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "Size of the delta. Default: 5%% of --triples.")
   private long deltaTripleCount;
 
+  @Option(
+      names = "--revision",
+      paramLabel = "N",
+      description =
+          "Omits one in 200 entities, by N from 1 to 200. Two revisions differ in 1%% of their triples.")
+  private int revision;
+
   @Option(names = "--opaque-iris", description = "Writes no IRI that is a prefix plus a number.")
   private boolean opaqueIris;
 
@@ -117,9 +124,10 @@ public final class GenerateCommand implements Callable<Integer> {
       checkArgument(
           answerFile == null || (outputFile == null && outputDirectory == null),
           "--answers excludes --output and --output-directory");
+      checkArgument(answerFile == null || revision == 0, "--answers excludes --revision");
       checkArgument(fileCount > 0, "--files=%s must be positive", fileCount);
       selectedShard = Shard.parse(shard);
-      writer = new ReleaseWriter(createGraph(), 2 * Runtime.getRuntime().availableProcessors());
+      writer = new ReleaseWriter(createGraph(), 2 * Runtime.getRuntime().availableProcessors(), revision);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(requireNonNull(specification).commandLine(), e.getMessage(), e);
     }

@@ -1,5 +1,8 @@
 package org.nunatak.bench;
 
+import org.nunatak.bench.graph.ReleaseWriter;
+import com.google.common.collect.Sets;
+import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -59,6 +62,20 @@ class GeneratorTest {
     }
     assertThat(union.stream().sorted().toList())
         .isEqualTo(generateLines(GRAPH, Shard.WHOLE).stream().sorted().toList());
+  }
+
+  private static Set<String> generateRevision(int revision) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    new ReleaseWriter(GRAPH, 2, revision).writeShard(Shard.WHOLE, output, _ -> {});
+    return output.toString(StandardCharsets.UTF_8).lines().collect(Collectors.toSet());
+  }
+
+  @Test
+  void revisionsDifferInOnePercent() throws IOException {
+    Set<String> first = generateRevision(1);
+    Set<String> second = generateRevision(2);
+    assertThat(Sets.difference(first, second)).hasSizeBetween(300, 700);
+    assertThat(Sets.difference(second, first)).hasSizeBetween(300, 700);
   }
 
   @Test

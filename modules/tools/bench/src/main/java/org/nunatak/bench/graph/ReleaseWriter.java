@@ -1,5 +1,6 @@
 package org.nunatak.bench.graph;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,11 +20,26 @@ import java.util.stream.Stream;
 public final class ReleaseWriter {
   private static final int CHUNK_TRIPLE_COUNT = 2_000;
 
+  /** The entities are divided among this many revisions, each of which omits its own. */
+  public static final int REVISION_COUNT = 200;
+
   private final LifeScienceGraph graph;
   private final int parallelism;
+  private final int revision;
 
   /** Creates a writer that formats up to {@code parallelism} chunks ahead of its output. */
   public ReleaseWriter(LifeScienceGraph graph, int parallelism) {
+    this(graph, parallelism, 0);
+  }
+
+  /** Any two revisions from 1 to {@link #REVISION_COUNT} differ in 1% of their triples. */
+  public ReleaseWriter(LifeScienceGraph graph, int parallelism, int revision) {
+    checkArgument(
+        revision >= 0 && revision <= REVISION_COUNT,
+        "revision %s must be from 0 to %s",
+        revision,
+        REVISION_COUNT);
+    this.revision = revision;
     this.graph = graph;
     this.parallelism = parallelism;
   }
@@ -78,6 +94,11 @@ public final class ReleaseWriter {
     List<Property> properties = Schema.getProperties(kind);
 
     for (long entity = first; entity < end; entity++) {
+      if (revision > 0
+          && Hashing.reduce(Hashing.mix(kind.classIri.hashCode(), entity), REVISION_COUNT)
+              == revision - 1) {
+        continue;
+      }
       String subject = graph.getIri(kind, entity);
       output.addLink(subject, Vocabulary.TYPE, kind.classIri);
       for (Property property : properties) {
