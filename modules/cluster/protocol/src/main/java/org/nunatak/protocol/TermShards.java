@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.nunatak.term.FrontCodedTerms;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -75,6 +76,13 @@ public final class TermShards {
       selected.addTerm(terms, index);
     }
     return selected.buildView();
+  }
+
+  /** Like {@link #select}, for a message of cluster version 6. It copies no long term. */
+  public static FrontCodedTerms selectFrontCoded(TermBatch terms, int[] indexes) {
+    return terms.getCount() == 1
+        ? FrontCodedTerms.wrapTerms(select(terms, indexes))
+        : FrontCodedTerms.encodeTerms(terms, indexes);
   }
 
   /** Returns the terms whose shards satisfy {@code isSelected}, in their original order. */

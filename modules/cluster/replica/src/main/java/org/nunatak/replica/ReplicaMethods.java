@@ -17,6 +17,7 @@ import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.staging.Replacement;
 import org.nunatak.storage.staging.SealCoverage;
 import org.nunatak.storage.staging.StagedSegments;
+import org.nunatak.term.FrontCodedTerms;
 import org.nunatak.term.TermBatch;
 
 /** The messages that a storage node handles, apart from routed reads. */
@@ -46,8 +47,24 @@ public final class ReplicaMethods {
   public record StagedTerms(
       TransactionId id, long basePosition, List<Span> spans, TermBatch terms) {}
 
-  /** {@code knownStarts} holds what the sender's own lookup has ruled out. */
-  public record TermStaging(StagedTerms staged, SearchStarts knownStarts) {}
+  /**
+   * {@code knownStarts} holds what the sender's own lookup has ruled out. The terms of {@code
+   * staged} and {@code prefixLengths} form {@link FrontCodedTerms}.
+   */
+  public record TermStaging(
+      StagedTerms staged, SearchStarts knownStarts, @Since(6) byte[] prefixLengths) {
+    public TermStaging(StagedTerms staged, SearchStarts knownStarts) {
+      this(staged, knownStarts, new byte[0]);
+    }
+
+    StagedTerms decodeTerms() {
+      return new StagedTerms(
+          staged.id(),
+          staged.basePosition(),
+          staged.spans(),
+          new FrontCodedTerms(staged.terms(), prefixLengths).decodeTerms());
+    }
+  }
 
   /** The size at which a copied chunk ends, and how it counts toward the copy rate. */
   record ChunkLimit(int byteCount, CopyPriority priority) {}

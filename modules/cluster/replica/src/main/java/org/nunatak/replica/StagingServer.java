@@ -99,7 +99,7 @@ final class StagingServer {
    * Searches the lexicon's segments now, so that commits do not wait for that on the apply loop.
    */
   private CompletableFuture<Empty> prepareTerms(ReplicaMethods.TermStaging staging) {
-    ReplicaMethods.StagedTerms staged = staging.staged();
+    ReplicaMethods.StagedTerms staged = staging.decodeTerms();
     SearchStarts starts =
         context.storage().lexicon.findSearchStarts(staged.terms(), staging.knownStarts());
     // The write-ahead log and the next checkpoint each store the terms.

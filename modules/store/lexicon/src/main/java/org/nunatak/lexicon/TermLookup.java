@@ -137,8 +137,8 @@ final class TermLookup {
   }
 
   /**
-   * Fills {@code candidates} with the probes whose current run has a matching slot, prefetches those
-   * terms, and returns their number. Each loop has one independent cache miss per probe.
+   * Fills {@code candidates} with the probes whose current run has a matching slot, prefetches
+   * those terms, and returns their number. Each loop has one independent cache miss per probe.
    */
   private int selectCandidates(Probe[] probes, int probeCount, Probe[] candidates) {
     int prefetchSum = 0;

@@ -127,7 +127,9 @@ public final class GenerateCommand implements Callable<Integer> {
       checkArgument(answerFile == null || revision == 0, "--answers excludes --revision");
       checkArgument(fileCount > 0, "--files=%s must be positive", fileCount);
       selectedShard = Shard.parse(shard);
-      writer = new ReleaseWriter(createGraph(), 2 * Runtime.getRuntime().availableProcessors(), revision);
+      writer =
+          new ReleaseWriter(
+              createGraph(), 2 * Runtime.getRuntime().availableProcessors(), revision);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(requireNonNull(specification).commandLine(), e.getMessage(), e);
     }

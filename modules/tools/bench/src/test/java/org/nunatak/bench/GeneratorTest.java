@@ -1,11 +1,10 @@
 package org.nunatak.bench;
 
-import org.nunatak.bench.graph.ReleaseWriter;
-import com.google.common.collect.Sets;
-import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Sets;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import org.nunatak.bench.graph.Kind;
 import org.nunatak.bench.graph.LifeScienceGraph;
 import org.nunatak.bench.graph.Link;
 import org.nunatak.bench.graph.Profile;
+import org.nunatak.bench.graph.ReleaseWriter;
 import org.nunatak.bench.graph.Schema;
 import org.nunatak.bench.graph.Shard;
 

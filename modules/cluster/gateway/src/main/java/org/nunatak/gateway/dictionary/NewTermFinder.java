@@ -20,6 +20,7 @@ import org.nunatak.protocol.Submission.NewTerms;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.replica.Replica;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.term.FrontCodedTerms;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
 
@@ -45,7 +46,7 @@ public final class NewTermFinder {
    * A lookup of a large batch, which shortens the later searches of the same terms. Needs cluster
    * version 6.
    */
-  record Search(TermBatch terms, SearchStarts starts) {}
+  record Search(FrontCodedTerms terms, SearchStarts starts) {}
 
   /** {@code absentStarts} hold for the terms that {@code lookup} has not found. */
   record SearchResult(Lookup lookup, SearchStarts absentStarts) {}
@@ -80,7 +81,8 @@ public final class NewTermFinder {
               Lookup lookup =
                   new Lookup(
                       read.getTimestamp(),
-                      lookUpTerms(read.getLexicon(), search.terms(), search.starts()));
+                      lookUpTerms(
+                          read.getLexicon(), search.terms().decodeTerms(), search.starts()));
               return new SearchResult(lookup, shardEnds.get());
             },
             /* isBackground= */ () -> true);
@@ -187,11 +189,7 @@ public final class NewTermFinder {
         && context.transport().getClusterVersion().getActiveVersion() >= 6) {
       replicaStarts =
           searchReplicas(
-              new Search(terms, starts),
-              indexes.toIntArray(),
-              shards.toIntArray(),
-              position,
-              consumer);
+              terms, starts, indexes.toIntArray(), shards.toIntArray(), position, consumer);
     } else {
       replicaStarts =
           lookupRead
@@ -213,13 +211,14 @@ public final class NewTermFinder {
    * shards}.
    */
   private CompletableFuture<SearchStarts> searchReplicas(
-      Search search,
+      TermBatch terms,
+      SearchStarts starts,
       int[] indexes,
       int[] shards,
       long position,
       ShardedRead.ResponseConsumer<Lookup> consumer) {
     long[] indexByShard = new long[TermIds.SHARD_COUNT];
-    int[] shardByTerm = new int[search.terms().getCount()];
+    int[] shardByTerm = new int[terms.getCount()];
     for (int element = 0; element < indexes.length; element++) {
       shardByTerm[indexes[element]] = shards[element];
     }
@@ -228,8 +227,8 @@ public final class NewTermFinder {
             indexes,
             shards,
             position,
-            ShardedRead.getLookupBytes(search.terms()),
-            selected -> new Search(TermShards.select(search.terms(), selected), search.starts()),
+            ShardedRead.getLookupBytes(terms),
+            selected -> new Search(TermShards.selectFrontCoded(terms, selected), starts),
             (selected, part) -> {
               consumer.acceptResponse(selected, part.lookup());
               // One response has all terms of a shard, and says nothing about other shards.

@@ -1,7 +1,6 @@
 package org.nunatak.gateway.dictionary;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -149,12 +148,16 @@ final class ShardedRead<Q, R> {
     for (Span span : spans) {
       selectedShards.set(span.getFirstShard(), span.getEndShard());
     }
-    IntArrayList selected = new IntArrayList();
-    for (int element = 0; element < indexes.length; element++) {
-      if (selectedShards.get(shards[element])) {
-        selected.add(indexes[element]);
-      }
+    int selectedCount = 0;
+    for (int shard : shards) {
+      selectedCount += selectedShards.get(shard) ? 1 : 0;
     }
-    return selected.toIntArray();
+    int[] selected = new int[selectedCount];
+    // The shards are random, so a branch on them would be mispredicted.
+    for (int element = 0, count = 0; count < selected.length; element++) {
+      selected[count] = indexes[element];
+      count += selectedShards.get(shards[element]) ? 1 : 0;
+    }
+    return selected;
   }
 }

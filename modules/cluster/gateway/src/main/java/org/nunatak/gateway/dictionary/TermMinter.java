@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -40,8 +42,12 @@ import org.nunatak.protocol.TermShards;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.Peer;
+import org.nunatak.runtime.StoreException;
+import org.nunatak.term.FrontCodedTerms;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Orders batches of new terms. A small batch travels in the log. A large one is staged on the
@@ -67,6 +73,12 @@ final class TermMinter {
 
   private static final int BATCH_BYTE_LIMIT = 512 << 10;
 
+  /** From this count on, each repetition whose number is a power of 2 is logged. */
+  private static final int MIN_LOGGED_REPETITION_COUNT = 4;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TermMinter.class);
+
+  private final AtomicLong repetitionCount = new AtomicLong();
   private final GatewayContext context;
   private final FutureSequence bulkInterns = new FutureSequence();
 
@@ -145,6 +157,13 @@ final class TermMinter {
     return findLastPosition(positions);
   }
 
+  private void logRepetition(String cause) {
+    long count = repetitionCount.incrementAndGet();
+    if (count >= MIN_LOGGED_REPETITION_COUNT && Long.bitCount(count) == 1) {
+      LOGGER.info("repetition {} of staging terms, because {}", count, cause);
+    }
+  }
+
   private CompletableFuture<Long> stageBatch(
       NewTerms terms, SearchStarts starts, int attemptsLeft) {
     if (attemptsLeft == 0 || isSmall(terms.terms())) {
@@ -193,8 +212,13 @@ final class TermMinter {
         }
       }
 
+      // The nodes of a replica group get the same part.
+      Map<List<Range>, ReplicaMethods.TermStaging> partsByRanges = new HashMap<>();
       CompletableFuture<Long> stagedPosition =
-          Futures.collect(rangesByNode.keySet().stream().map(this::sendPart).toList())
+          Futures.collect(
+                  rangesByNode.keySet().stream()
+                      .map(nodeId -> sendPart(nodeId, partsByRanges))
+                      .toList())
               .thenComposeAsync(
                   _ -> orderConfirmedRanges(stagedRanges),
                   context.environment().getBulkReadExecutor());
@@ -206,22 +230,36 @@ final class TermMinter {
     }
 
     /** Completes with whether the node has confirmed its part. */
-    private CompletableFuture<Boolean> sendPart(long nodeId) {
-      List<Range> ranges = requireNonNull(rangesByNode.get(nodeId));
-      ReplicaMethods.StagedTerms part =
-          new ReplicaMethods.StagedTerms(
-              id,
-              basePosition,
-              ranges.stream().map(Range::span).toList(),
-              select(terms.terms(), listIndexes(ranges)));
+    private CompletableFuture<Boolean> sendPart(
+        long nodeId, Map<List<Range>, ReplicaMethods.TermStaging> partsByRanges) {
+      ReplicaMethods.TermStaging part =
+          partsByRanges.computeIfAbsent(requireNonNull(rangesByNode.get(nodeId)), this::createPart);
       return context
           .peers()
-          .callForStaging(
-              getPeer(nodeId),
-              ReplicaMethods.STAGE_TERMS,
-              new ReplicaMethods.TermStaging(part, starts),
-              STAGING_TIMEOUT)
-          .handle((_, failure) -> failure == null && confirmedNodeIds.add(nodeId));
+          .callForStaging(getPeer(nodeId), ReplicaMethods.STAGE_TERMS, part, STAGING_TIMEOUT)
+          .handle((_, failure) -> {
+            if (failure != null) {
+              logRepetition(
+                  "node %d failed: %s"
+                      .formatted(nodeId, StoreException.from(failure).getMessage()));
+            }
+            return failure == null && confirmedNodeIds.add(nodeId);
+          });
+    }
+
+    private ReplicaMethods.TermStaging createPart(List<Range> ranges) {
+      // Any order of the ranges' groups keeps the order within each shard, which is all that
+      // matters.
+      int[] indexes = listIndexes(ranges).toIntArray();
+      FrontCodedTerms part =
+          context.transport().getClusterVersion().getActiveVersion() >= 6
+              ? TermShards.selectFrontCoded(terms.terms(), indexes)
+              : FrontCodedTerms.wrapTerms(TermShards.select(terms.terms(), indexes));
+      return new ReplicaMethods.TermStaging(
+          new ReplicaMethods.StagedTerms(
+              id, basePosition, ranges.stream().map(Range::span).toList(), part.suffixes()),
+          starts,
+          part.prefixLengths());
     }
 
     private CompletableFuture<Long> orderConfirmedRanges(List<Range> ranges) {
@@ -267,11 +305,13 @@ final class TermMinter {
           .thenCompose(result ->
               switch (result) {
                 case Submission.Aborted aborted -> {
+                  logRepetition("the leader refused them: " + aborted.message());
                   discardParts(_ -> true);
                   yield repeatAfter(context.waitForAppliedOrTimeout(aborted.timestamp()), ranges);
                 }
 
                 case Submission.LookupRequired(long position) -> {
+                  logRepetition("their lookup has expired");
                   // A lookup that has expired stays so, also for each later leader.
                   discardParts(_ -> true);
                   yield CompletableFuture.completedFuture(position);
@@ -336,13 +376,6 @@ final class TermMinter {
       indexesByShard[shard].add(index);
     }
     return indexesByRange;
-  }
-
-  /**
-   * Any order of the ranges' groups keeps the order within each shard, which is all that matters.
-   */
-  private static TermBatch select(TermBatch terms, IntArrayList indexes) {
-    return TermShards.select(terms, indexes.toIntArray());
   }
 
   private static CompletableFuture<Long> findLastPosition(List<CompletableFuture<Long>> positions) {

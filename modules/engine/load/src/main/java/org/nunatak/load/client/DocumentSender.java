@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -122,10 +123,20 @@ final class DocumentSender {
         }
       }
     } catch (IOException error) {
-      recordFailure(Integer.MAX_VALUE, document.createReadError(error));
+      recordFailure(Integer.MAX_VALUE, document.createReadError(addLossDescription(error)));
     } catch (RuntimeException error) {
       recordFailure(Integer.MAX_VALUE, StoreException.from(error));
     }
+  }
+
+  /** A loss makes the document be read again, which a pipe may not permit. */
+  private IOException addLossDescription(IOException error) {
+    return partSessions.stream()
+        .map(RemoteSession::getLossDescription)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(loss -> new IOException(error.getMessage() + "; the failure was " + loss))
+        .orElse(error);
   }
 
   /** Reads the whole part, also if no request needs it, and returns its digest. */

@@ -51,6 +51,7 @@ final class RemoteSession {
   private boolean reportsScratchSpace = true;
   private volatile boolean hasPolled;
   private volatile boolean isFull;
+  private volatile @Nullable String lossDescription;
   private volatile @Nullable StagedData stagedData;
 
   /**
@@ -143,6 +144,11 @@ final class RemoteSession {
   /** Returns whether the parts of this session must be sent again. */
   boolean isLost() {
     return isLost.get() && stagedData == null;
+  }
+
+  /** Returns the node and its failure, or null if it has not failed. */
+  @Nullable String getLossDescription() {
+    return lossDescription;
   }
 
   boolean acceptsParts() {
@@ -250,6 +256,9 @@ final class RemoteSession {
   }
 
   private void markLost(StoreException cause) {
+    if (!isLost.get()) {
+      lossDescription = connection.getUrl() + ": " + cause.getMessage();
+    }
     if (isLost.compareAndSet(false, true)) {
       requestThreads.forEach(Thread::interrupt);
       lossListener.accept(this, cause);

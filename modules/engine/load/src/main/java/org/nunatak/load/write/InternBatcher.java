@@ -35,6 +35,12 @@ final class InternBatcher {
 
   private static final int IDLE_CONCURRENCY = 64;
 
+  /**
+   * The terms in flight on all nodes together. A dedicated leader remembers about twice as many,
+   * and a batch that more have overtaken since its lookup must be looked up and staged again.
+   */
+  private static final long CLUSTER_TERM_LIMIT = SizeLimit.RECENT_TERMS.getValue() / 16;
+
   private static final Duration MAX_LINGER_DURATION = Duration.ofSeconds(1);
 
   private static final class Batch {
@@ -94,7 +100,12 @@ final class InternBatcher {
   }
 
   private long[] sendRequest(TermBatch terms) {
-    int permitCount = isServingClients.getAsBoolean() ? IDLE_CONCURRENCY / SERVING_CONCURRENCY : 1;
+    int maxPermitCount = IDLE_CONCURRENCY / SERVING_CONCURRENCY;
+    long termShare = (long) IDLE_CONCURRENCY * terms.getCount() * nodeCount.getAsInt();
+    int permitCount =
+        isServingClients.getAsBoolean()
+            ? maxPermitCount
+            : Math.clamp(Math.ceilDiv(termShare, CLUSTER_TERM_LIMIT), 1, maxPermitCount);
     requestPermits.acquireUninterruptibly(permitCount);
     try {
       return internFunction.apply(terms);

@@ -153,7 +153,7 @@ class InputFaultTest {
             RdfFormat.NTRIPLES, GRAPH, null, List.of(), false, false, null, null, null, 32 << 10);
     try (BulkLoad load = new BulkLoad(cluster.connect(0), List.of("-"), lines, options, _ -> {})) {
       assertThatThrownBy(load::run)
-          .hasMessageContaining("cannot be sent again, because spooling is off");
+          .hasMessageContaining("cannot be sent again, because spooling is off; the failure was ");
     }
   }
 

@@ -1,6 +1,7 @@
 package org.nunatak.bench.graph;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.io.OutputStream;
