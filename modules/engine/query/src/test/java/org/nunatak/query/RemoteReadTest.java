@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.query.Query;
@@ -41,6 +42,7 @@ class RemoteReadTest {
   private static final int ITEM_COUNT = 12_000;
   private static final int CHAIN_LENGTH = 400;
   private static final int COMMENT_STRIDE = 240;
+  private static final int SCORE_STRIDE = 2_900;
   private static final DatasetGraph EXPECTED = DatasetGraphFactory.createGeneral();
 
   @SuppressWarnings("NullAway.Init")
@@ -70,6 +72,13 @@ class RemoteReadTest {
       Quad quad = createQuad(index, "class", createItem(index % 17));
       quads.add(index % 700 == 699 ? quad : Quad.create(createItem(index % 3), quad.asTriple()));
       quads.add(createQuad(index, "type", createItem(index % 17)));
+    }
+    // The last subject has more scores than one page.
+    for (int index = 0; index <= 4 * SCORE_STRIDE; index += SCORE_STRIDE) {
+      for (int score = 0; score < (index == 4 * SCORE_STRIDE ? 3_000 : 10); score++) {
+        Node value = NodeFactory.createLiteralDT(Integer.toString(score), XSDDatatype.XSDinteger);
+        quads.add(createQuad(index, "score", value));
+      }
     }
     quads.forEach(EXPECTED::add);
     cluster = new EngineCluster(directory, 9, 64 << 20, 1L << 30);
@@ -255,6 +264,19 @@ class RemoteReadTest {
   void takesNoSecondRound(String template) {
     for (int index = ITEM_COUNT - 1; index > 0; index -= 3_000) {
       assertThat(countStatementRounds(template.formatted(index))).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"?s >= 7", "?s > 2 && ?s < 6", "?s IN (1, 4, 2999)", "?s < 0"})
+  void aRangeOfOneSubjectIsReadFromItsStar(String condition) {
+    String template =
+        "SELECT * { :item%1$d :score ?s ; :next ?a . ?a :next ?b FILTER(" + condition + ") }";
+    for (int index = 0; index <= 4 * SCORE_STRIDE; index += SCORE_STRIDE) {
+      RoundTrace trace = traceQueries(template, index, ITEM_COUNT);
+      if (index < 4 * SCORE_STRIDE) {
+        assertThat(trace.getRoundsByCause()).doesNotContainKey("query.read");
+      }
     }
   }
 

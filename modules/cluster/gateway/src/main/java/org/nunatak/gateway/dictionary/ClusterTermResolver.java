@@ -7,7 +7,6 @@ import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.term.TermBatch;
-import org.nunatak.term.TermIds;
 
 /** The {@link TermResolver} of a node. */
 public final class ClusterTermResolver implements TermResolver {
@@ -70,11 +69,7 @@ public final class ClusterTermResolver implements TermResolver {
 
   @Override
   public void cacheIds(TermBatch terms, long[] ids) {
-    for (int index = 0; index < ids.length; index++) {
-      if (ids[index] != TermIds.UNBOUND) {
-        mintedTerms.cacheId(terms, index, ids[index]);
-      }
-    }
+    mintedTerms.cacheConstants(terms, ids);
   }
 
   @Override

@@ -192,6 +192,15 @@ final class MintedTermReader {
     }
   }
 
+  /** Caches both directions for constants of a query, which its result may contain. */
+  void cacheConstants(TermBatch terms, long[] ids) {
+    int[] indexes = IntStream.range(0, ids.length).filter(i -> ids[i] != TermIds.UNBOUND).toArray();
+    for (int index : indexes) {
+      cacheId(terms, index, ids[index]);
+    }
+    receivedTerms.addTerms(selectIds(ids, indexes), TermShards.select(terms, indexes));
+  }
+
   private static boolean isCacheable(TermBatch terms, int index) {
     return !terms.isLongTerm(index)
         && (terms.getCount() <= CACHED_LOOKUP_SIZE

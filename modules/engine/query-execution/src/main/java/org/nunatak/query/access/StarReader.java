@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.access.StarCache.Rows;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 
 /**
@@ -33,10 +34,14 @@ final class StarReader implements RowReader {
   /** The rows that include those of each prefix; null while {@link #reader} serves the read. */
   private Rows @Nullable [] rowsByPrefix;
 
+  /** The intervals within the only prefix that the read is limited to. */
+  private @Nullable List<KeyInterval> intervals;
+
+  private int intervalIndex;
   private int prefixIndex;
   private int rowOffset;
 
-  /** Set once a star proved too large for one page. */
+  /** Set once a star proved too large for one page, or is expected to be. */
   private boolean isDisabled;
 
   /**
@@ -65,6 +70,7 @@ final class StarReader implements RowReader {
     prefixes = newPrefixes;
     prefixIndex = firstIndex;
     rowOffset = 0;
+    intervals = null;
     boolean isApplicable =
         !isDisabled
             && newPrefixes.length() >= (star.hasAllPredicates() ? 1 : Star.PREFIX_LENGTH)
@@ -77,9 +83,34 @@ final class StarReader implements RowReader {
   }
 
   @Override
-  public void seekIntervals(List<KeyInterval> intervals) {
+  public void seekIntervals(List<KeyInterval> newIntervals) {
     rowsByPrefix = null;
-    reader.seekIntervals(intervals);
+    Prefixes prefix = isDisabled ? null : findSubjectPrefix(newIntervals);
+    if (prefix != null) {
+      prefixes = prefix;
+      prefixIndex = 0;
+      rowOffset = 0;
+      intervals = newIntervals;
+      intervalIndex = 0;
+      var _ = seekStars();
+    }
+    if (rowsByPrefix == null) {
+      reader.seekIntervals(newIntervals);
+    }
+  }
+
+  /** Returns the subject and the predicate of the star that all {@code keys} have, or null. */
+  private @Nullable Prefixes findSubjectPrefix(List<KeyInterval> keys) {
+    if (order != IndexOrder.SPO || keys.isEmpty() || star.hasAllPredicates()) {
+      return null;
+    }
+    Key start = keys.getFirst().start();
+    Prefixes prefix =
+        new Prefixes(new long[][] {{start.first()}, {start.second()}}, Star.PREFIX_LENGTH, 1);
+    return Star.includesPredicate(star.predicates(), start.second())
+            && prefix.getInterval(0).encloses(keys.getLast())
+        ? prefix
+        : null;
   }
 
   /** An object may have millions of statements, of which the replicas then skip most. */
@@ -96,6 +127,7 @@ final class StarReader implements RowReader {
 
   @Override
   public void expectManyRows() {
+    isDisabled = true;
     reader.expectManyRows();
   }
 
@@ -112,7 +144,12 @@ final class StarReader implements RowReader {
           return rowCount;
         }
         int row = rows.start() + rowOffset;
-        if (hasPrefix(rows.columns(), row)) {
+        if (hasPrefix(rows.columns(), row) && isInIntervals(rows.columns(), row)) {
+          for (int column = 0; intervals != null && column < prefixes.length(); column++) {
+            if (columns[column] != null) {
+              columns[column][rowCount] = prefixes.columns()[column][0];
+            }
+          }
           for (int column = prefixes.length(); column < columns.length; column++) {
             if (columns[column] != null) {
               columns[column][rowCount] = rows.columns()[column][row];
@@ -132,6 +169,22 @@ final class StarReader implements RowReader {
       }
     }
     return true;
+  }
+
+  /** The rows of a prefix ascend, so each call skips the intervals before its row. */
+  private boolean isInIntervals(long[][] columns, int row) {
+    if (intervals == null) {
+      return true;
+    }
+    Key key =
+        new Key(
+            prefixes.columns()[0][0], prefixes.columns()[1][0], columns[2][row], columns[3][row]);
+    while (intervalIndex < intervals.size()
+        && intervals.get(intervalIndex).end().compareTo(key) <= 0) {
+      intervalIndex++;
+    }
+    return intervalIndex < intervals.size()
+        && intervals.get(intervalIndex).start().compareTo(key) <= 0;
   }
 
   /**

@@ -2,7 +2,9 @@ package org.nunatak.query.planner;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.Comparison;
 import org.nunatak.query.access.AccessPath;
@@ -174,15 +176,37 @@ final class QuadEstimator {
     return pattern.removeConstants(parameterMask & ~(1 << Pattern.Quad.PREDICATE));
   }
 
-  /** Returns whether no two constants compete to start the plan, so exact sizes matter little. */
+  /**
+   * Returns whether no two constants compete to start the plan, so exact sizes matter little. A
+   * frequent object, such as a category, is no competitor of a constant subject or a rare object.
+   */
   private boolean hasObviousStart(Bindings bindings) {
     if (quads.size() == 1) {
       return true;
     }
+    return hasOneConstant(bindings, _ -> true)
+        || (IntStream.range(0, quads.size())
+                .anyMatch(i -> parameterMasks[i] != 0 && !isFrequentObject(bindings, i))
+            && hasOneConstant(bindings, i -> !isFrequentObject(bindings, i)));
+  }
+
+  private boolean isFrequentObject(Bindings bindings, int quadIndex) {
+    Pattern.Quad quad = quads.get(quadIndex);
+    return parameterMasks[quadIndex] == OBJECT_BIT
+        && statistics.predictRowCount(
+                bindings.source(),
+                TriplePattern.of(quad, bindings.constants()),
+                Pattern.Quad.OBJECT)
+            > PAGE_ROW_COUNT;
+  }
+
+  /** Tests the parameters of the quads whose indexes satisfy {@code filter}. */
+  private boolean hasOneConstant(Bindings bindings, IntPredicate filter) {
     long firstValue = 0;
     for (int i = 0; i < parameterMasks.length; i++) {
       // A subject has few statements, whichever it is.
-      for (int bits = (parameterMasks[i] & SUBJECT_BIT) != 0 ? 0 : parameterMasks[i];
+      for (int bits =
+              (parameterMasks[i] & SUBJECT_BIT) != 0 || !filter.test(i) ? 0 : parameterMasks[i];
           bits != 0;
           bits &= bits - 1) {
         long value =

@@ -32,6 +32,10 @@ public final class TextPlanner {
    */
   public static boolean findCandidates(
       Plan plan, PlanCache plans, Bindings bindings, TextSearch search, LongSupplier snapshot) {
+    // Its run is too short to repay a round, and one that proves large is planned again.
+    if (plan.isGuessed()) {
+      return false;
+    }
     List<Pattern.Quad> quads = plans.getQuads();
     int initialCount = bindings.textCandidates().size();
     for (int index = 0; index < quads.size() && plan.totalCost() >= MIN_PLAN_NANOS; index++) {
