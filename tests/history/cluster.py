@@ -2,8 +2,10 @@
 
 import json
 import random
+import re
 import subprocess
 import sys
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -19,6 +21,7 @@ from record import RESTRICTED_USERS, Exchange, Settings
 
 SETTLE_TIMEOUT_SECONDS = 180
 SEED_COUNT = 3
+REQUEST_COUNT_PATTERN = re.compile(r'^nunatak_rpc_requests_total{method="(.*)"} (.*)$', re.M)
 
 
 def get_host(node_index: int) -> str:
@@ -39,6 +42,7 @@ class Cluster:
         self.devices: dict[Node, LoopDevice] = {}
         self.clocks: dict[Node, FakeClock] = {}
         self.http = HttpClient(settings)
+        self._request_counts: Counter[tuple[str, str]] = Counter()
         self._create_credentials()
         run_command(
             "nft",
@@ -117,6 +121,25 @@ class Cluster:
             if exchange.status == 200:
                 return json.loads(exchange.body)
         return None
+
+    def collect_request_counts(self) -> None:
+        """Reads the nodes' counters, and lets the proxy aim at every method that is in use."""
+        for node in self.nodes:
+            exchange = HttpClient(self.settings, node.address).send_request(
+                "GET", "/metrics", timeout_seconds=2
+            )
+            for method, count in REQUEST_COUNT_PATTERN.findall(exchange.body):
+                key = node.host, method
+                self._request_counts[key] = max(self._request_counts[key], int(float(count)))
+        if self.proxy:
+            self.proxy.add_methods(self.sum_request_counts())
+
+    def sum_request_counts(self) -> Counter[str]:
+        """Returns a lower bound for each method, since a restart resets a node's counters."""
+        counts: Counter[str] = Counter()
+        for (_, method), count in self._request_counts.items():
+            counts[method] += count
+        return +counts
 
     def find_inconsistency(self, query_string: str = "") -> Exchange | None:
         """Returns the response of POST /check if it fails or reports a problem."""

@@ -364,11 +364,14 @@ class DataClient(Client):
         """Concurrent clients introduce the same terms."""
         graph = f"<urn:g:terms{self.random.randrange(3)}>"
         quads = NewTermQuads(graph, f"v{int(time.time() / 2)}x", self.random.choice([300, 2000]))
-        if self.draw_chance(0.5):
+        if self.draw_chance(0.15):
+            self.run_load(graph, quads, is_replacement=False, loader_count=1)
+        elif self.draw_chance(0.5):
             self.run_upload("PUT", graph, quads)
         else:
             self.run_update("new-terms", Drop(graph), Data("INSERT", quads), is_large=True)
-        _, predicate, value, _ = self.random.choice(quads.list_quads())
+        subject, predicate, value, _ = self.random.choice(quads.list_quads())
+        self.run_query(Basic((subject, predicate, "?x", "?y")))
         self.run_query(Basic(("?x", predicate, value, "?y")))
 
     def write_large(self) -> None:

@@ -289,6 +289,7 @@ class FaultInjector:
 
     def _run_fault(self, kind: str) -> None:
         nodes, proxy = self._cluster.nodes, self._cluster.proxy
+        self._cluster.collect_request_counts()
         leader = self._cluster.find_leader()
         node = leader if leader and self._random.random() < 0.5 else self._random.choice(nodes)
         seconds = self._random.choice([0.3, 1, 2, 4, 7])
@@ -296,7 +297,8 @@ class FaultInjector:
             seconds += self._settings.retention + 5
         if proxy and self._random.random() < 0.7:
             # Hits a load, a job or an administrative change between two of its steps.
-            methods = [name for name in self._settings.late_methods if name in ADMIN_METHODS]
+            selection = self._settings.late_methods or ADMIN_METHODS
+            methods = [name for name in selection if name in ADMIN_METHODS]
             if hosts := proxy.wait_for_request(self._random.sample(methods, len(methods) // 3), 5):
                 host = self._random.choice(hosts)
                 node = next((each for each in nodes if each.host == host), node)

@@ -30,16 +30,7 @@ replica.stageSegment replica.stageTerms replica.discardRun load.beginShuffle loa
 load.readShufflePage load.completeShuffle load.cancelShuffle load.scanSpans
 lexicon.searchNewTerms.background load.openScan load.sortScan
 load.shareScan load.closeScan""".split()
-METHODS = (
-    ADMIN_METHODS
-    + """leader.submit leader.intern leader.progress leader.keepLoadAlive
-leader.getAccessRules leader.getShapeRules leader.readTime log.message log.bulkMessage log.fetch
-log.getChanges query.read query.fetch query.fetchConstants query.forwardFetch
-query.forwardFetch.reply query.runPiece copy.report
-log.stream.open log.stream.push relay.stream.open relay.stream.push voter.stream.open relay.progress
-relay.submit leader.groupProgress leader.submitRelayed leader.acquireReservation
-lexicon.readHashes""".split()
-)
+"""The steps of loads, jobs and administrative changes, at which node faults are aimed."""
 MODES = ["stall", "stall", "reorder", "duplicate", "lose-response"]
 DELAYS_SECONDS = [0.2, 1, 3, 6, 12, 35]
 
@@ -75,7 +66,8 @@ class PeerProxy:
         self.is_injecting = False
         self._settings = settings
         self._random = random.Random(settings.seed)
-        self._method_names = {compute_method_id(name): name for name in METHODS}
+        self._method_names: dict[int, str] = {}
+        self.add_methods(settings.late_methods or ADMIN_METHODS)
         self._armed_methods: set[str] = set()
         self._awaited_methods: Collection[str] = ()
         self._awaited_request: Future[tuple[str, str]] = Future()
@@ -86,6 +78,12 @@ class PeerProxy:
         Thread(
             target=self._loop.run_until_complete, args=[self._arm_methods()], daemon=True
         ).start()
+
+    def add_methods(self, names: Collection[str]) -> None:
+        """Makes those of names that --late-methods permits targets of faults."""
+        selection = self._settings.late_methods or names
+        added = {compute_method_id(name): name for name in names if name in selection}
+        self._method_names = self._method_names | added
 
     def add_node(self, node: Node) -> None:
         """The first hop keeps both addresses, so that partitions apply to it."""
@@ -121,7 +119,7 @@ class PeerProxy:
         """The next request of an armed method gets a fault, so rare methods get as many."""
         while True:
             await asyncio.sleep(self._random.uniform(0, 2 * self._settings.late_interval))
-            self._armed_methods.add(self._random.choice(self._settings.late_methods))
+            self._armed_methods.add(self._random.choice(list(self._method_names.values())))
 
     async def _accept_connections(self, listener: socket.socket, target: str) -> None:
         while True:

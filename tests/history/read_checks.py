@@ -18,7 +18,7 @@ from record import (
     Query,
     Read,
 )
-from write_checks import count_changes
+from write_checks import describe_changes
 
 
 def is_name(reference: object) -> bool:
@@ -153,7 +153,7 @@ class ReadChecker:
             return compare_rows(read, view)
         if isinstance(read, DryRun):
             changes = history.open_view(view.timestamp, read.operations).changes
-            counts = count_changes(history.store.select_net_changes(changes, view.timestamp))
+            counts = describe_changes(history.store.select_net_changes(changes, view.timestamp))
             return None if json.loads(body) == counts else f"lacks the counts {counts}"
         if isinstance(read, GraphRead):
             return find_difference(

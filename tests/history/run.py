@@ -30,7 +30,6 @@ from data_client import SMALL_GRAPH
 from faults import FaultInjector, list_fault_kinds
 from http_client import HttpClient
 from large_joins import check_large_joins
-from peer_proxy import METHODS
 from preconditions import require_condition, run_command, wait_until
 from record import Dump, FeedPage, Job, Record, Settings, Write
 from workload import run_clients
@@ -78,8 +77,8 @@ def parse_arguments() -> argparse.Namespace:
         ),
         ("--weights", json.loads, "{}", 'of actions and kinds of jobs, such as {"write_data": 50}'),
         ("--faults", split_list, DEFAULT_FAULTS, fault_help),
-        ("--late-interval", float, 1.5, "mean seconds between message faults; 0 omits the proxy"),
-        ("--late-methods", split_list, ",".join(METHODS), "whose messages get those faults"),
+        ("--late-interval", float, 1.0, "mean seconds between message faults; 0 omits the proxy"),
+        ("--late-methods", split_list, "", "whose messages get those faults; else all in use"),
         ("--s3-fault-probability", float, None, "per request; stores the jobs on an S3 server"),
         ("--restore-faults", split_list, "", "of the 3 or 4 nodes that restore the archive"),
         ("--work-directory", Path, None, argparse.SUPPRESS),
@@ -180,6 +179,7 @@ def run_workload(cluster: Cluster, record: Record) -> None:
             for index in range(settings.process_count)
         ]
         time.sleep(8)
+        cluster.collect_request_counts()
         cluster.set_injecting(True)
         injector.run_faults(deadline - 10)
         time.sleep(max(0, deadline - 10 - time.monotonic()))
@@ -202,7 +202,9 @@ def run_workload(cluster: Cluster, record: Record) -> None:
 
 
 def save_metrics(cluster: Cluster) -> None:
-    """The counters show which paths ran since each node's last start."""
+    """The counters show which paths have run."""
+    cluster.collect_request_counts()
+    print("calls:", dict(sorted(cluster.sum_request_counts().items())), flush=True)
     for node in cluster.nodes:
         exchange = HttpClient(cluster.settings, node.address).send_request("GET", "/metrics")
         (cluster.settings.work_directory / f"{node.host}.metrics.log").write_text(exchange.body)

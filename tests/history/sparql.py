@@ -298,13 +298,20 @@ class NewTermQuads:
         padding = "with a text that makes the new terms exceed the limit of a log record"
         return [
             (
-                f"<http://{self.prefix}.example/k{index % 3}x/{index // 3}>",
+                self._format_subject(index),
                 "<urn:p:text>",
                 f'"{self.prefix} statement {index} {padding}"',
                 self.graph,
             )
             for index in range(self.count)
         ]
+
+    def _format_subject(self, index: int) -> str:
+        """Half of the subjects are accessions, whose templates exceed the cutoff within a run."""
+        if index % 2:
+            return f"<http://{self.prefix}.example/k{index % 3}x/{index // 3}>"
+        stem = f"{self.prefix}{index // 4}".translate(str.maketrans("0123456789", "abcdefghij"))
+        return f"<urn:accession:{stem}{1234 if index % 4 else 7}>"
 
 
 QuadSource = list[Quad] | BulkQuads | NewTermQuads
