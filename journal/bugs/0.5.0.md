@@ -30,3 +30,4 @@ Independent testers (models) found these. Each test failed before its fix.
 | Corrections after several reboots added up to an earlier step, which refused right times. One such correction also hid a real return, so a time named wrong commits | The monotonic time keeps the error of a hardware clock, and the older settings were not adjusted to it | They move by each step that expires. Now a wrong clock is missed that returns in parts, each within 10 minutes of a boot; that seems far rarer than NTP's correction of a drift | `ClockStepsTest`, `fixed/test_boot_corrections_add_up` |
 | A progress line of aria2 refused a replacement | `(12%)` counted as a list | No token of Turtle ends in an unescaped `%`, so excluding that misses no statement | `InputFilesTest` |
 | After a `restore` had failed on a damaged directory, the next one sometimes got 409 | The command closed its connection and exited, while the node was still ending the job | It ends the stream without its last frame, and waits for the refusal | `AdminCommandsTest` |
+| With right clocks and late messages, `tests/history` found commits with a time 2.3 s before their requests. A read of a time in between would have included them | A sample of a voter's clock is extrapolated for at most a second, so the median stood still while the leader kept its majority by keep-alive messages | With outdated samples the time continues from `ClockReference`, as it does for two disagreeing clocks. Marking it unknown would refuse times after every such stall | `VoterClocksTest` |

@@ -60,7 +60,7 @@ public final class TimeCoordinator {
         .orElseThrow(() ->
             new StoreException(
                 StoreException.Code.INVALID_INPUT,
-                "the cluster's time is unknown, because only two log voters answer and their clocks"
+                "the cluster's time is unknown, because too few log voters answer, or only two and their clocks"
                     + " disagree. Name the snapshot by its timestamp"));
   }
 

@@ -53,7 +53,7 @@ public final class ClusterClock {
     lastReadMillis = lastRecordMillis;
   }
 
-  /** Returns the cluster's time, unless two clocks disagree and nothing breaks the tie. */
+  /** Returns the cluster's time, unless the voters' clocks and the reference leave it unknown. */
   public OptionalLong readTime() {
     OptionalLong time = estimateTime();
     if (time.isPresent()) {
@@ -96,6 +96,10 @@ public final class ClusterClock {
     }
     long medianMillis =
         lastReadMillis - lowerMillis <= upperMillis - lastReadMillis ? lowerMillis : upperMillis;
+    if (voterClocks.areMostSamplesOutdated()) {
+      // Their estimates stand still, and would give commits a time before their requests.
+      return reference.advanceTime(voterClocks.readLocalMillis(), medianMillis);
+    }
     reference.setTime(medianMillis);
     return OptionalLong.of(medianMillis);
   }

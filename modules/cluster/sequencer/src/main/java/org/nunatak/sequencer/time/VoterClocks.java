@@ -174,6 +174,16 @@ public final class VoterClocks {
     return times;
   }
 
+  /** Returns whether the limit of the extrapolation may hold back the median of the estimates. */
+  boolean areMostSamplesOutdated() {
+    long nowNanos = loop.getNanoTime();
+    int outdatedCount = 0;
+    for (Sample sample : samplesByNodeId.values()) {
+      outdatedCount += nowNanos - sample.requestNanos() > SAMPLE_TIMEOUT.toNanos() ? 1 : 0;
+    }
+    return 2 * outdatedCount > samplesByNodeId.size();
+  }
+
   private static long extrapolateTime(Sample sample, long elapsedNanos) {
     return sample.reading().epochMillis()
         + TimeUnit.NANOSECONDS.toMillis(Math.min(elapsedNanos, SAMPLE_TIMEOUT.toNanos()));
