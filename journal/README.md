@@ -65,6 +65,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Hedging reads](hedging.md)
 - [Transport, event loops and fsync](transport.md)
 - [What a message costs between separate machines](message-costs.md)
+- [Keeping short requests out of the queues of bulk work](bulk-window.md)
 - [Peer health, retries and failover latency](peer-health.md)
 
 ## Queries

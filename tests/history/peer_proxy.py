@@ -19,6 +19,9 @@ from record import Settings
 
 PROXY_PORT = 9070
 PROXY_SOURCE_HOST = "127.0.0.1"
+CHUNK_HEADER = struct.Struct(">i")
+ACKNOWLEDGEMENT_FLAG = 1 << 30
+BULK_CLASS = 2
 PREAMBLE_BYTES = 5
 FRAME_HEADER = struct.Struct(">BI32xIB")
 """Kind, payload length, IDs, method ID and cluster version; see MessageFrame."""
@@ -58,6 +61,47 @@ async def receive_preamble(end: socket.socket) -> bytes:
             raise ConnectionResetError("the connection ended within the preamble")
         data += part
     return data
+
+
+class RequestStream:
+    """The frames from the end that opened a connection to the end that accepted it."""
+
+    def __init__(self, client: asyncio.StreamReader, server: asyncio.StreamWriter) -> None:
+        self.client = client
+        self.server = server
+
+    async def read_bytes(self, byte_count: int) -> bytes:
+        return await self.client.readexactly(byte_count)
+
+    def send_frame(self, frame: bytes) -> None:
+        self._write_bytes(frame)
+
+    def _write_bytes(self, data: bytes) -> None:
+        if not self.server.is_closing():
+            self.server.write(data)
+
+
+class ChunkedRequestStream(RequestStream):
+    """The format of BulkStream. Acknowledgements and the requests for them pass at once."""
+
+    def __init__(self, client: asyncio.StreamReader, server: asyncio.StreamWriter) -> None:
+        super().__init__(client, server)
+        self._buffer = bytearray()
+
+    async def read_bytes(self, byte_count: int) -> bytes:
+        while len(self._buffer) < byte_count:
+            (header,) = CHUNK_HEADER.unpack(await self.client.readexactly(CHUNK_HEADER.size))
+            if header < 0:
+                self._write_bytes(CHUNK_HEADER.pack(header))
+            else:
+                self._buffer += await self.client.readexactly(header & ~ACKNOWLEDGEMENT_FLAG)
+                self._write_bytes(CHUNK_HEADER.pack(header & ACKNOWLEDGEMENT_FLAG))
+        data = bytes(self._buffer[:byte_count])
+        del self._buffer[:byte_count]
+        return data
+
+    def send_frame(self, frame: bytes) -> None:
+        self._write_bytes(CHUNK_HEADER.pack(len(frame)) + frame)
 
 
 class PeerProxy:
@@ -136,8 +180,8 @@ class PeerProxy:
             await self._loop.sock_connect(server, (target, Node.PEER_PORT))
             for end in client, server:
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await self._loop.sock_sendall(server, await receive_preamble(client))
-            await self._loop.sock_sendall(client, await receive_preamble(server))
+            await self._loop.sock_sendall(server, request := await receive_preamble(client))
+            await self._loop.sock_sendall(client, response := await receive_preamble(server))
         except OSError:
             client.close()
             server.close()
@@ -157,8 +201,10 @@ class PeerProxy:
             )
             responses = self._loop.create_task(self._forward_responses(server_reader, transport))
             with suppress(OSError, asyncio.IncompleteReadError):
+                is_chunked = request[3] == BULK_CLASS and min(request[2], response[2]) >= 6
+                stream_type = ChunkedRequestStream if is_chunked else RequestStream
                 await self._forward_requests(
-                    client_reader, transport, server_writer, source, target
+                    stream_type(client_reader, server_writer), transport, source, target
                 )
             abort_transport(transport)
             responses.cancel()
@@ -174,21 +220,12 @@ class PeerProxy:
         abort_transport(client)
 
     async def _forward_requests(
-        self,
-        reader: asyncio.StreamReader,
-        client: asyncio.Transport,
-        server: asyncio.StreamWriter,
-        source: str,
-        target: str,
+        self, stream: RequestStream, client: asyncio.Transport, source: str, target: str
     ) -> None:
-        def send_frame(frame: bytes) -> None:
-            if not server.is_closing():
-                server.write(frame)
-
         while True:
-            header = await reader.readexactly(FRAME_HEADER.size)
+            header = await stream.read_bytes(FRAME_HEADER.size)
             _, payload_length, method_id, _ = FRAME_HEADER.unpack(header)
-            frame = header + await reader.readexactly(payload_length)
+            frame = header + await stream.read_bytes(payload_length)
             method = self._method_names.get(method_id, "")
             if method in self._awaited_methods and not self._awaited_request.done():
                 self._awaited_request.set_result((source, target))
@@ -200,7 +237,7 @@ class PeerProxy:
                     f"{mode} {method} {source} {target} {delay} s at {self._loop.time():.2f}"
                 )
             if mode in ("reorder", "duplicate"):
-                self._loop.call_later(delay, send_frame, frame)
+                self._loop.call_later(delay, stream.send_frame, frame)
             if mode == "stall":
                 # The sender repeats the request on a new connection, which overtakes this one.
                 self._loop.call_later(self._random.choice([0, 0, 0.5, 2]), abort_transport, client)
@@ -208,7 +245,7 @@ class PeerProxy:
             elif mode == "lose-response":
                 abort_transport(client)
             if mode != "reorder":
-                send_frame(frame)
-                await server.drain()
+                stream.send_frame(frame)
+                await stream.server.drain()
             if mode in ("stall", "lose-response"):
                 await asyncio.sleep(0.2)

@@ -13,6 +13,7 @@ from preconditions import require_condition, run_command, wait_until
 
 PROXY_ADDRESS = ("127.0.0.1", 9070)
 PREAMBLE_BYTES = 5
+CONTROL_CLASS = b"\0"
 FRAME_HEADER = struct.Struct(">xI32xIx")
 """Payload length and method ID; see MessageFrame."""
 SUBMIT_METHOD_ID = 0x8D35949D
@@ -53,7 +54,9 @@ class RepeatingProxy:
 
     def _forward_frames(self, source: socket.socket, target: socket.socket) -> None:
         with suppress(OSError), source.makefile("rb") as reader:
-            target.sendall(reader.read(PREAMBLE_BYTES))
+            target.sendall(preamble := reader.read(PREAMBLE_BYTES))
+            while preamble[3:4] != CONTROL_CLASS and (data := reader.read1()):
+                target.sendall(data)
             while len(header := reader.read(FRAME_HEADER.size)) == FRAME_HEADER.size:
                 length, method_id = FRAME_HEADER.unpack(header)
                 frame = header + reader.read(length)

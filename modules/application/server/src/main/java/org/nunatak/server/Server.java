@@ -184,6 +184,7 @@ public final class Server implements AutoCloseable {
         new NettyTransport(
             NettyTransport.Options.of(shared.host, settings.getInternalPort())
                 .withMemory(memory)
+                .withClientSignal(environment.getOverloadController()::isServingClients)
                 .withTls(credentials == null ? null : credentials.readMutualTls())
                 .withAddedRoundTrip(
                     Objects.requireNonNullElse(shared.addedRoundTrip, Duration.ZERO)),

@@ -21,9 +21,13 @@ abstract class Connection extends SimpleChannelInboundHandler<MessageFrame> {
     writer = new FrameWriter(budget, transmissionFilter);
   }
 
-  void initializeChannel(Channel channel, @Nullable SslHandler tlsHandler) {
+  void initializeChannel(
+      Channel channel, @Nullable SslHandler tlsHandler, @Nullable BulkStream bulkStream) {
     if (tlsHandler != null) {
       channel.pipeline().addLast(tlsHandler);
+    }
+    if (bulkStream != null) {
+      channel.pipeline().addLast(bulkStream);
     }
     channel.pipeline().addLast(createDecoder(channel), this);
   }
@@ -41,7 +45,7 @@ abstract class Connection extends SimpleChannelInboundHandler<MessageFrame> {
   public void channelActive(ChannelHandlerContext context) {
     SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
     if (tlsHandler == null) {
-      writer.attachChannel(context.channel(), true);
+      writer.attachChannel(context.channel(), context.pipeline().get(BulkStream.class) == null);
       return;
     }
     tlsHandler

@@ -23,7 +23,9 @@ import org.nunatak.runtime.ThreadClass;
  * a time, as the socket accepts them.
  */
 final class FrameWriter {
-  private static final int CHUNK_BYTES = 1 << 16;
+  /** With its TLS records, a chunk stays below the 64 KiB that Linux passes on as one packet. */
+  private static final int CHUNK_BYTES = 56 << 10;
+
   private static final int CHUNKS_PER_TURN = 4;
 
   private final Queue<MessageFrame> frames = new ConcurrentLinkedQueue<>();
@@ -32,7 +34,7 @@ final class FrameWriter {
   private final QueueBudget budget;
   private final Predicate<MessageFrame> transmissionFilter;
   private volatile @Nullable Channel channel;
-  private volatile boolean isPlaintext;
+  private volatile boolean isDirect;
   private volatile boolean isClosed;
   private final AtomicLong fullChunkCount = new AtomicLong();
 
@@ -84,9 +86,9 @@ final class FrameWriter {
     }
   }
 
-  /** Starts writing to {@code readyChannel}, past its pipeline if {@code isPlaintext}. */
-  void attachChannel(Channel readyChannel, boolean isPlaintext) {
-    this.isPlaintext = isPlaintext;
+  /** Starts writing to {@code readyChannel}, past its pipeline if {@code isDirect}. */
+  void attachChannel(Channel readyChannel, boolean isDirect) {
+    this.isDirect = isDirect;
     channel = readyChannel;
     startWriting();
   }
@@ -145,7 +147,7 @@ final class FrameWriter {
       fullChunkCount.incrementAndGet();
       budget.recordBacklogBytes(CHUNK_BYTES);
     }
-    if (isPlaintext) {
+    if (isDirect) {
       ((DirectSocketChannel) target).writeDirectly(chunk);
     }
     if (!target.isOpen() || target.eventLoop().isShuttingDown()) {

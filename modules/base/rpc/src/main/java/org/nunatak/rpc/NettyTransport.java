@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,28 +34,35 @@ public final class NettyTransport implements Transport, AutoCloseable {
    * @param port the port to listen on, or 0 for a free one
    * @param memory bounds the outbound queues and the long terms that are being received
    * @param addedRoundTrip the delay that is added to each call, half of it at each end
+   * @param isServingClients whether bulk transfers must leave the queues of the network short
    */
   public record Options(
       String bindHost,
       int port,
       NodeMemory memory,
       @Nullable MutualTls tls,
-      Duration addedRoundTrip) {
+      Duration addedRoundTrip,
+      BooleanSupplier isServingClients) {
 
     public static Options of(String bindHost, int port) {
-      return new Options(bindHost, port, NodeMemory.getStandalone(), null, Duration.ZERO);
+      return new Options(
+          bindHost, port, NodeMemory.getStandalone(), null, Duration.ZERO, () -> true);
     }
 
     public Options withMemory(NodeMemory newMemory) {
-      return new Options(bindHost, port, newMemory, tls, addedRoundTrip);
+      return new Options(bindHost, port, newMemory, tls, addedRoundTrip, isServingClients);
     }
 
     public Options withTls(@Nullable MutualTls newTls) {
-      return new Options(bindHost, port, memory, newTls, addedRoundTrip);
+      return new Options(bindHost, port, memory, newTls, addedRoundTrip, isServingClients);
     }
 
     public Options withAddedRoundTrip(Duration roundTrip) {
-      return new Options(bindHost, port, memory, tls, roundTrip);
+      return new Options(bindHost, port, memory, tls, roundTrip, isServingClients);
+    }
+
+    public Options withClientSignal(BooleanSupplier signal) {
+      return new Options(bindHost, port, memory, tls, addedRoundTrip, signal);
     }
   }
 

@@ -21,6 +21,9 @@ final class Preamble {
   private static final String FULL_STOP_REMEDY =
       "an upgrade from a release before 0.5.0 must stop all nodes";
 
+  /** {@code commonVersion} is the newest cluster version that both ends support. */
+  record Agreement(TrafficClass trafficClass, int commonVersion) {}
+
   private final ClusterVersion version;
 
   Preamble(ClusterVersion version) {
@@ -28,7 +31,7 @@ final class Preamble {
   }
 
   /** Exchanges preambles as the opening end. Throws {@link ProtocolException} on a mismatch. */
-  void send(Socket socket, TrafficClass trafficClass) throws IOException {
+  Agreement send(Socket socket, TrafficClass trafficClass) throws IOException {
     writePreamble(socket, trafficClass.ordinal());
     int preamble;
     try {
@@ -37,19 +40,19 @@ final class Preamble {
       throw new EOFException(
           "it closed the connection at once, as a stopping node, a proxy for an absent node, or a node with protocol version 1 does");
     }
-    checkVersions(socket, preamble);
+    return new Agreement(trafficClass, checkVersions(socket, preamble));
   }
 
   /** Exchanges preambles as the accepting end. Throws {@link ProtocolException} on a mismatch. */
-  TrafficClass receive(Socket socket) throws IOException {
+  Agreement receive(Socket socket) throws IOException {
     int preamble = readPreamble(socket);
     int trafficClassIndex = preamble & 0xFF;
     writePreamble(socket, trafficClassIndex);
-    checkVersions(socket, preamble);
+    int commonVersion = checkVersions(socket, preamble);
     if (trafficClassIndex >= TrafficClass.values().length) {
       throw new ProtocolException("it asks for the unknown traffic class " + trafficClassIndex);
     }
-    return TrafficClass.values()[trafficClassIndex];
+    return new Agreement(TrafficClass.values()[trafficClassIndex], commonVersion);
   }
 
   private static int readPreamble(Socket socket) throws IOException {
@@ -70,8 +73,10 @@ final class Preamble {
     socket.getOutputStream().write(preamble.put((byte) version.getActiveVersion()).array());
   }
 
-  /** Reads the last byte of {@code preamble} from {@code socket}, and compares the ranges. */
-  private void checkVersions(Socket socket, int preamble) throws IOException {
+  /**
+   * Reads the last byte of {@code preamble} from {@code socket}, and returns the common version.
+   */
+  private int checkVersions(Socket socket, int preamble) throws IOException {
     int peerNewestVersion = preamble >>> 8 & 0xFF;
     if (peerNewestVersion < ProgramVersion.FIRST_CLUSTER_VERSION) {
       throw new ProtocolException(
@@ -99,6 +104,7 @@ final class Preamble {
           "it uses cluster version %d, and %s; stop all nodes before they start with this release"
               .formatted(peerActiveVersion, version.getProgram().describeSupport()));
     }
+    return Math.min(peerNewestVersion, getNewestVersion());
   }
 
   private int getNewestVersion() {

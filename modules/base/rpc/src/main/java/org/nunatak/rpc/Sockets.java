@@ -43,6 +43,7 @@ final class Sockets implements AutoCloseable {
   private final Preamble preamble;
   private final @Nullable MutualTls tls;
   private final Duration inboundDelay;
+  private final BulkWindow bulkWindow;
   private final ServerSocketChannel listener;
   private final InetSocketAddress address;
   private final Thread acceptor;
@@ -81,6 +82,11 @@ final class Sockets implements AutoCloseable {
     this.threads = threads;
     this.preamble = preamble;
     tls = options.tls();
+    bulkWindow =
+        new BulkWindow(
+            threads.getGroup(TrafficClass.BULK).next(),
+            System::nanoTime,
+            options.isServingClients());
     inboundDelay = options.addedRoundTrip().dividedBy(2);
     listener = ServerSocketChannel.open();
     try {
@@ -129,13 +135,14 @@ final class Sockets implements AutoCloseable {
         socket.bind(new InetSocketAddress(address.getAddress(), 0));
       }
       socket.socket().connect(target, CONNECT_TIMEOUT_MILLIS);
-      preamble.send(socket.socket(), trafficClass);
+      Preamble.Agreement agreement = preamble.send(socket.socket(), trafficClass);
       DirectSocketChannel channel = createChannel(socket);
       connection.initializeChannel(
           channel,
           tls == null
               ? null
-              : tls.clientContext().newHandler(channel.alloc(), host, port, handshakeExecutor));
+              : tls.clientContext().newHandler(channel.alloc(), host, port, handshakeExecutor),
+          createBulkStream(agreement));
       threads.getGroup(trafficClass).register(channel);
     } catch (IOException | RuntimeException failure) {
       if (failure instanceof ProtocolException) {
@@ -173,12 +180,13 @@ final class Sockets implements AutoCloseable {
   private void adoptSocket(
       SocketChannel socket, Function<TrafficClass, Connection> connectionFactory) {
     try {
-      TrafficClass trafficClass = preamble.receive(socket.socket());
+      Preamble.Agreement agreement = preamble.receive(socket.socket());
+      TrafficClass trafficClass = agreement.trafficClass();
       Connection connection = connectionFactory.apply(trafficClass);
       DirectSocketChannel channel = createChannel(socket);
       SslHandler tlsHandler =
           tls == null ? null : tls.serverContext().newHandler(channel.alloc(), handshakeExecutor);
-      connection.initializeChannel(channel, tlsHandler);
+      connection.initializeChannel(channel, tlsHandler, createBulkStream(agreement));
       channel.closeFuture().addListener(_ -> acceptedSockets.removeSocket(socket));
       Future<?> registration = threads.getGroup(trafficClass).register(channel);
       acceptedSockets.attachChannel(socket, channel);
@@ -213,6 +221,13 @@ final class Sockets implements AutoCloseable {
       channel.pipeline().addLast(new InboundDelay(inboundDelay));
     }
     return channel;
+  }
+
+  private @Nullable BulkStream createBulkStream(Preamble.Agreement agreement) {
+    return agreement.trafficClass() == TrafficClass.BULK
+            && agreement.commonVersion() >= BulkStream.FIRST_CLUSTER_VERSION
+        ? new BulkStream(bulkWindow)
+        : null;
   }
 
   private void logWarning(String message) {

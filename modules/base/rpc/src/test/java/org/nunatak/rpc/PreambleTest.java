@@ -59,7 +59,7 @@ final class PreambleTest {
   void acceptsThePreviousReleaseUntilTheUpgradeIsFinalized() throws IOException {
     byte[] previousPreamble = {0x4E, 0x75, 4, 0, 4};
     remoteSocket.getOutputStream().write(previousPreamble);
-    assertThat(preamble.receive(localSocket)).isEqualTo(TrafficClass.values()[0]);
+    assertThat(preamble.receive(localSocket).trafficClass()).isEqualTo(TrafficClass.values()[0]);
 
     version.confirmVersion(5);
     remoteSocket.getOutputStream().write(previousPreamble);

@@ -38,11 +38,8 @@ public enum WorkClass {
   /** New lexicon files of copied shards, which mostly repeat known terms. */
   TERM_REFRESH(1.0 / 16, 1),
 
-  /**
-   * Rows that the stages of long queries send. Short messages queue behind a burst, of 3 MB at the
-   * guarantee.
-   */
-  EXCHANGE(0.5, 8),
+  /** Rows that the stages of long queries send. The transport keeps their queues short. */
+  EXCHANGE(3, 8),
 
   /** Backups, exports and the archive. */
   BACKUP(0.25, 2),
