@@ -33,6 +33,7 @@ final class Commands {
 
     // Loading
     commands.put("load", LoadCommand.class);
+    commands.put("held", HeldCommand.class);
 
     // Administration
     commands.put("check", CheckCommand.class);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobResult;
 import org.nunatak.admin.storage.StorageRoots;
@@ -45,17 +46,28 @@ final class JobOptions {
     return List.of(client.createRequest("GET", "/jobs").sendForJson(JobReport[].class));
   }
 
+  boolean detaches() {
+    return detaches;
+  }
+
   void runJob(NodeClient client, NodeClient.Request request) {
+    runJob(client, request, /* printsResult= */ true);
+  }
+
+  /** Returns null if the job is still running. */
+  @Nullable JobResult runJob(NodeClient client, NodeClient.Request request, boolean printsResult) {
     JobReport job =
         WriteRequests.sendWrite(() -> request.sendForJson(JobReport.class), "See 'nunatak jobs'.");
     (detaches ? System.out : System.err).println("Started job " + job.id());
-    if (!detaches) {
-      awaitJob(client, job.id());
-    }
+    return detaches ? null : awaitJob(client, job.id(), printsResult);
   }
 
   /** Waits until the job has ended, or an archive has its backup, and prints the outcome. */
   static void awaitJob(NodeClient client, long jobId) {
+    awaitJob(client, jobId, /* printsResult= */ true);
+  }
+
+  private static @Nullable JobResult awaitJob(NodeClient client, long jobId, boolean printsResult) {
     CommandOutcome.setSignalHandler(() ->
         new CommandOutcome.Statement(
             "Job %1$d is not cancelled. See 'nunatak jobs --wait %1$d' or '--cancel %1$d'."
@@ -77,7 +89,9 @@ final class JobOptions {
     }
     JobResult result = job.result();
     if (result != null) {
-      System.out.println(describeResult(job.kind(), result));
+      if (printsResult) {
+        System.out.println(describeResult(job.kind(), result));
+      }
     } else if (job.status().equals("running")) {
       System.out.println(
           "Archiving to " + job.location() + " from snapshot " + job.archivedTimestamp());
@@ -87,6 +101,7 @@ final class JobOptions {
               ? "job %d was cancelled".formatted(jobId)
               : "job %d failed: %s".formatted(jobId, job.problem()));
     }
+    return result;
   }
 
   static String describeResult(String kind, JobResult result) {
@@ -95,7 +110,10 @@ final class JobOptions {
           case "backup" -> "Backup %1$d: snapshot %2$d, %4$s";
           case "verify" -> "Verified the backups up to %1$d";
           case "export" -> "Exported %3$,d statements, %4$s, of snapshot %2$d";
-          case "load" -> "Loaded %3$,d statements at snapshot %2$d";
+          case "load" ->
+              result.heldLoadId() != 0
+                  ? "Held %3$,d statements as load %5$d"
+                  : "Loaded %3$,d statements at snapshot %2$d";
           default -> "Restored %3$,d statements from backup %1$d, at timestamp %2$d";
         };
     return String.format(
@@ -104,7 +122,8 @@ final class JobOptions {
         result.backupNumber(),
         result.timestamp(),
         result.statementCount(),
-        Units.formatSize(result.byteCount()));
+        Units.formatSize(result.byteCount()),
+        result.heldLoadId());
   }
 
   /** A node answers 503 during an election, and while it is cut off or behind. */

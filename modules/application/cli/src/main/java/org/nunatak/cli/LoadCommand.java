@@ -14,8 +14,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.job.JobResult;
 import org.nunatak.bench.graph.Shard;
 import org.nunatak.cli.CommandOutcome.Statement;
+import org.nunatak.gateway.change.ChangeReport;
 import org.nunatak.load.client.AbortOutcome;
 import org.nunatak.load.client.BulkLoad;
 import org.nunatak.load.client.LoadOptions;
@@ -23,6 +25,7 @@ import org.nunatak.load.client.LoadProgress;
 import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.protocol.LoadPolicy;
 import org.nunatak.runtime.StoreException;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -34,7 +37,7 @@ import picocli.CommandLine.Parameters;
 final class LoadCommand implements Callable<Integer> {
   private static final long PROGRESS_INTERVAL_MILLIS = 250;
   private static final String DEFAULT_REJECT_FILE = "rejected-lines.txt";
-  private static final String NOT_LOADED = "nothing was loaded";
+  static final String NOT_LOADED = "nothing was loaded";
 
   static final class GroupOptions {
     @Option(
@@ -55,6 +58,12 @@ final class LoadCommand implements Callable<Integer> {
   @Mixin private EndpointOptions endpoint = new EndpointOptions();
   @Mixin private MessageOption message = new MessageOption();
   @Mixin private JobOptions job = new JobOptions();
+  @Mixin private ReleaseOptions release = new ReleaseOptions();
+
+  @Option(
+      names = "--counts",
+      description = "Prints how many statements were new in each graph. A replacement always does.")
+  private boolean printsCounts;
 
   @Option(
       names = "--graph",
@@ -137,7 +146,22 @@ final class LoadCommand implements Callable<Integer> {
     }
     long startNanos = System.nanoTime();
     try (OutputStream rejects = skipsInvalidLines ? new RejectFile(rejectFile) : null) {
-      printResult(runLoad(createOptions(rejects)), startNanos);
+      LoadOptions options = createOptions(rejects);
+      BulkLoad.Result result = runLoad(options, startNanos);
+      if (result.heldLoadId() != 0) {
+        release.finishLoad(
+            new HeldLoadClient(endpoint.createClient(), result.heldLoadId()),
+            result.statementCount(),
+            options.membership() == null || options.membership().index() == 0);
+      }
+      if (result.invalidLineCount() > 0) {
+        (options.policy().isDryRun() ? System.err : System.out)
+            .printf(
+                Locale.ROOT,
+                "Skipped %,d invalid line(s); see %s%n",
+                result.invalidLineCount(),
+                rejectFile);
+      }
     } catch (IOException failure) {
       if (!CommandOutcome.hasChange()) {
         throw failure;
@@ -154,18 +178,36 @@ final class LoadCommand implements Callable<Integer> {
           "a load from shared storage takes one file or directory, and none of --skip-invalid, --join and --jsonld-context");
     }
     NodeClient client = endpoint.createClient();
-    job.runJob(
-        client,
-        message
-            .addHeader(JobOptions.createRequest(client, "load", inputs.getFirst()))
-            .addParameter("graph", graphIri)
-            .addParameter("format", formatName)
-            .addParameter("base", baseIri)
-            .addParameter("replace", replacesGraph)
-            .addParameter("replace-named-graphs", replacesNamedGraphs));
+    LoadPolicy policy = release.createPolicy(client);
+    if (printsCounts || (release.needsClient() && job.detaches())) {
+      throw new CommandException(
+          "a load from shared storage takes no --counts, and with --detach neither --dry-run, nor --assert without --hold");
+    }
+    JobResult result =
+        job.runJob(
+            client,
+            HeldLoadClient.setAssertions(
+                    message.addHeader(JobOptions.createRequest(client, "load", inputs.getFirst())),
+                    policy.assertions())
+                .addParameter("graph", graphIri)
+                .addParameter("format", formatName)
+                .addParameter("base", baseIri)
+                .addParameter("replace", replacesGraph)
+                .addParameter("replace-named-graphs", replacesNamedGraphs)
+                .addParameter("max-retracted", policy.retractionLimit())
+                .addParameter("hold", policy.isHeld() ? policy.holdMillis() / 1e3 : null)
+                .addParameter("dry-run", policy.isDryRun() ? true : null),
+            /* printsResult= */ !release.needsClient());
+    if (result != null && release.needsClient()) {
+      release.finishLoad(
+          new HeldLoadClient(client, result.heldLoadId()),
+          result.statementCount(),
+          /* isFirstShard= */ true);
+    }
   }
 
-  private void printResult(BulkLoad.Result result, long startNanos) {
+  private static void printResult(
+      BulkLoad.Result result, @Nullable ChangeReport changes, long startNanos) {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     // One write keeps the lines of loaders that share a terminal apart.
     System.out.print(
@@ -183,18 +225,15 @@ final class LoadCommand implements Callable<Integer> {
           "Replaced %,d graph(s) that had %,d statements%n",
           result.replacedGraphCount(),
           result.earlierStatementCount());
-      result
-          .retractedCount()
-          .ifPresent(count ->
-              System.out.printf(
-                  Locale.ROOT, "Retracted %,d statements that the input lacks%n", count));
+      if (changes != null || result.earlierStatementCount() == 0) {
+        System.out.printf(
+            Locale.ROOT,
+            "Retracted %,d statements that the input lacks%n",
+            changes == null ? 0 : changes.retracted());
+      }
     }
-    if (result.invalidLineCount() > 0) {
-      System.out.printf(
-          Locale.ROOT,
-          "Skipped %,d invalid line(s); see %s%n",
-          result.invalidLineCount(),
-          rejectFile);
+    if (changes != null) {
+      System.out.println(ChangeOutput.formatCounts("Net changes", changes));
     }
   }
 
@@ -239,14 +278,16 @@ final class LoadCommand implements Callable<Integer> {
         membership,
         isSpoolOff ? null : spoolDirectory,
         LoadOptions.DEFAULT_PART_BYTE_COUNT,
-        message.getMessage());
+        message.getMessage(),
+        release.createPolicy(endpoint.createClient()));
   }
 
   private static boolean isSameFile(Path first, Path second) throws IOException {
     return Files.isRegularFile(first) && Files.exists(second) && Files.isSameFile(first, second);
   }
 
-  private BulkLoad.Result runLoad(LoadOptions options) throws IOException, InterruptedException {
+  private BulkLoad.Result runLoad(LoadOptions options, long startNanos)
+      throws IOException, InterruptedException {
     ProgressLine progressLine = new ProgressLine();
     Consumer<String> warningListener =
         warning -> {
@@ -271,7 +312,13 @@ final class LoadCommand implements Callable<Integer> {
       CommandOutcome.setSignalHandler(() -> abortLoad(load));
       CommandOutcome.checkNotStopping();
       BulkLoad.Result result = load.run();
-      CommandOutcome.recordChange();
+      if (result.heldLoadId() == 0) {
+        CommandOutcome.recordChange();
+        timer.close();
+        progressLine.showText("");
+        printResult(
+            result, printsCounts ? load.countChanges(result) : result.changes(), startNanos);
+      }
       return result;
     } catch (StoreException failure) {
       String message = String.valueOf(failure.getMessage());
@@ -287,6 +334,11 @@ final class LoadCommand implements Callable<Integer> {
       case AbortOutcome.Aborted _ -> new Statement("Nothing was loaded.", false);
       case AbortOutcome.Committed(long timestamp) ->
           new Statement("The load was committed at snapshot " + timestamp + ".", true);
+      case AbortOutcome.Held(long loadId) ->
+          new Statement(
+              "Nothing was loaded. The load is held; see 'nunatak held abort %d'."
+                  .formatted(loadId),
+              false);
       case AbortOutcome.Unknown _ ->
           Statement.createUnknown("Query the data once load-timeout has passed.");
     };

@@ -367,11 +367,15 @@ final class NodeClient {
 
     /** Returns the timestamp that the response has read or committed. */
     String requireSnapshot() throws IOException {
-      String timestamp = getHeader(HttpExchange.SNAPSHOT_HEADER);
-      if (timestamp == null) {
-        throw new IOException("the response has no " + HttpExchange.SNAPSHOT_HEADER + " header");
+      return requireHeader(HttpExchange.SNAPSHOT_HEADER);
+    }
+
+    String requireHeader(String name) throws IOException {
+      String value = getHeader(name);
+      if (value == null) {
+        throw new IOException("the response has no " + name + " header");
       }
-      return timestamp;
+      return value;
     }
 
     void requireMediaType(String mediaType) throws IOException {

@@ -8,6 +8,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.nunatak.server.http.HttpExchange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,6 +57,12 @@ final class QueryCommand implements Callable<Integer> {
           "Also matches the statements that the RDFS and OWL axioms of all readable graphs imply.")
   private boolean usesInference;
 
+  @Option(
+      names = "--held",
+      paramLabel = "ID",
+      description = "Reads as if this held load of yours were published.")
+  private @Nullable Long heldLoadId;
+
   @Override
   public Integer call() throws IOException {
     NodeClient.Request request =
@@ -62,9 +70,12 @@ final class QueryCommand implements Callable<Integer> {
             .createRequest("/sparql", "application/sparql-query")
             .addParameter("explain", analyze ? "analyze" : explain ? "plan" : null)
             .addParameter("inference", usesInference ? "true" : null)
+            .addParameter("held", heldLoadId)
             .setHeader("Accept", format.acceptHeader);
     try (NodeClient.Response response = request.send()) {
-      if (!explain && !analyze) {
+      if (heldLoadId != null) {
+        response.requireHeader(HttpExchange.PREVIEW_HEADER);
+      } else if (!explain && !analyze) {
         response.requireSnapshot();
       }
       copyResult(response.getBody(), new FileOutputStream(FileDescriptor.out));

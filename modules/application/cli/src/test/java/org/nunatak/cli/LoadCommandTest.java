@@ -3,6 +3,9 @@ package org.nunatak.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -31,6 +34,50 @@ class LoadCommandTest {
     assertThat(program.runSuccessfully(countStatements)).contains("999999");
     assertThat(Files.readString(program.getDirectory().resolve("rejected-lines.txt")))
         .endsWith("<urn:s> <urn:p> oops .\n");
+  }
+
+  @Test
+  void followsTheGuideToANightlyRelease() throws Exception {
+    String guide =
+        Pattern.compile("(?s)```sh\n(.*?)```")
+            .matcher(Files.readString(Path.of("../../../docs/releases.md")))
+            .results()
+            .map(match -> match.group(1))
+            .collect(Collectors.joining())
+            .replace("nunatak ", "bin/nunatak ");
+    program.runSuccessfully(
+        "bin/nunatak cluster start --nodes 1 --data-dir my-cluster --base-port $PORT --memory 768m");
+
+    assertThat(program.runSuccessfully(guide))
+        .containsSubsequence(
+            "refused",
+            "Dry run: 0 added, 100 retracted",
+            "0      100        urn:genes",
+            "Published load",
+            "0 added, 100 retracted",
+            "100 added, 0 retracted",
+            "Published load");
+    String replace = "bin/nunatak load --graph urn:genes --replace ";
+    assertThat(program.runFailing(replace + "--max-retracted 100% --assert checks.rq truncated.nt"))
+        .contains(
+            "1 of 2 assertions are false: line 2 (The release is complete) (HTTP 400); nothing was loaded");
+    assertThat(program.runFailing(replace + "--dry-run truncated.nt"))
+        .contains("leaves less than half");
+    assertThat(
+            program.runSuccessfully(
+                replace + "--dry-run --patch tuesday.nt | bin/nunatak patch --counts -"))
+        .contains("0 added, 100 retracted");
+    assertThat(
+            program.runSuccessfully(
+                """
+                head -n 50 monday.nt > first.nt
+                %1$s --join night --shard 0/2 --assert checks.rq first.nt & first_pid=$!
+                bin/nunatak load --graph urn:genes --join night --shard 1/2 --assert checks.rq tuesday.nt > /dev/null
+                wait $first_pid
+                bin/nunatak held list
+                """
+                    .formatted(replace)))
+        .contains("50 added, 0 retracted", "No held loads");
   }
 
   @Test

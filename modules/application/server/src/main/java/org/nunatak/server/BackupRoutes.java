@@ -22,6 +22,8 @@ import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.LoadPolicy;
+import org.nunatak.protocol.RetractionLimit;
 import org.nunatak.runtime.AuditLog;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
@@ -30,6 +32,7 @@ import org.nunatak.server.http.HttpException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.protocol.ChangeResponses;
 import org.nunatak.server.protocol.SnapshotTimeResolver;
 import org.slf4j.spi.LoggingEventBuilder;
 
@@ -108,7 +111,10 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
         "format",
         "base",
         "replace",
-        "replace-named-graphs");
+        "replace-named-graphs",
+        "max-retracted",
+        "hold",
+        ChangeResponses.DRY_RUN);
     addJobRoute(routes, "restore", this::startRestore, "backup", "until", "graph", "default");
   }
 
@@ -147,11 +153,12 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
         "/jobs/" + kind,
         AdminRoutes.SCAN_BYTES,
         (exchange, _) -> {
-          exchange.requireEmptyBody();
           AdminRoutes.refuseIdempotencyKey(exchange);
           String location = exchange.getParameters().getRequired("location");
-          // The location of a load may be a file, which the start of the job checks.
+          // The location of a load may be a file, which the start of the job checks. Its body has
+          // assertions.
           if (!kind.equals("load")) {
+            exchange.requireEmptyBody();
             service.checkLocation(location);
           }
           LoggingEventBuilder event =
@@ -222,8 +229,22 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
             exchange.getParameters().get("base"),
             exchange.getParameters().getFlag("replace"),
             exchange.getParameters().getFlag("replace-named-graphs"),
-            exchange.getCommitMessage()),
+            exchange.getCommitMessage(),
+            readPolicy(exchange)),
         ClusterJob.NO_HOLD);
+  }
+
+  private static LoadPolicy readPolicy(HttpExchange exchange) {
+    String limit = exchange.getParameters().get("max-retracted");
+    return new LoadPolicy(
+        limit == null ? null : RetractionLimit.parseLimit(limit),
+        exchange
+            .getParameters()
+            .getSeconds("hold")
+            .map(duration -> Math.max(1, duration.toMillis()))
+            .orElse(0L),
+        ChangeResponses.isDryRun(exchange),
+        HeldLoadRoutes.readAssertions(exchange));
   }
 
   private JobReport startRestore(HttpExchange exchange, String location) {

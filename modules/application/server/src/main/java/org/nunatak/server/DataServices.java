@@ -29,6 +29,7 @@ import org.nunatak.server.monitoring.TrafficMetrics;
 import org.nunatak.server.protocol.BrowseRoutes;
 import org.nunatak.server.protocol.ChangeResponses;
 import org.nunatak.server.protocol.GraphStoreRoutes;
+import org.nunatak.server.protocol.HeldLoadFinder;
 import org.nunatak.server.protocol.SnapshotTimeResolver;
 import org.nunatak.server.protocol.SparqlRoutes;
 import org.nunatak.server.settings.SharedSettings;
@@ -147,6 +148,7 @@ final class DataServices implements AutoCloseable {
     new SparqlRoutes(
             sparqlService,
             changeResponses,
+            new HeldLoadFinder(gateway),
             timeResolver,
             gateway.getTimelines(),
             runningRequests,
@@ -172,6 +174,14 @@ final class DataServices implements AutoCloseable {
             gateway.getTimelines(),
             runningRequests);
     adminRoutes.addTo(routes);
+    new HeldLoadRoutes(
+            gateway,
+            adminRoutes,
+            changeResponses,
+            sparqlService.getPreviews(),
+            bulkWriters.getShapes(),
+            settings)
+        .addTo(routes);
     new ShapeRoutes(adminRoutes, bulkWriters.getShapes().getAdministration()).addTo(routes);
     new HistoryRoutes(adminRoutes, adminService.getHistory()).addTo(routes);
     new BackupRoutes(adminRoutes, backupService).addTo(routes);

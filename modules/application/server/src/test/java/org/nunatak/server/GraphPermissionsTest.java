@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -23,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.SubmissionPublisher;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -45,7 +43,6 @@ import org.nunatak.load.client.LoadOptions;
 import org.nunatak.load.parse.PatchParser;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.protocol.LoadMethods;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.server.http.HttpExchange;
 import org.nunatak.server.http.Json;
 import org.nunatak.server.http.Role;
@@ -549,7 +546,7 @@ class GraphPermissionsTest {
 
   @Test
   void letsOnlyItsUserAndAdministratorsIdentifyAndCancelALoad() throws Exception {
-    LoadConnection connection = new Connection(ada);
+    LoadConnection connection = new TestLoadConnection(ada);
     long sessionId = connection.call(LoadMethods.OPEN_SESSION, 4711L, Duration.ZERO).sessionId();
     TestClient writer = CLUSTER.createClient(2, "write");
     try (var _ = new PendingUpload(ada, "urn:own:upload")) {
@@ -616,8 +613,9 @@ class GraphPermissionsTest {
     for (TestClient client : List.of(ada, REFERENCE.createClient(0, "ada"))) {
       assertThat(
               replaceGraph(client, "urn:own:1", "<urn:s> <urn:p> <urn:o> .\n" + OWN_QUAD)
-                  .retractedCount())
-          .hasValue(2);
+                  .changes()
+                  .retracted())
+          .isEqualTo(2);
     }
     compareContents();
     assertThat(selectHiddenRows()).isEqualTo(hiddenRows);
@@ -625,8 +623,8 @@ class GraphPermissionsTest {
 
   @Test
   void refusesLoadMessagesAboutOtherUsersGraphsCommitsAndLoads() throws Exception {
-    LoadConnection own = new Connection(ada);
-    LoadConnection other = new Connection(CLUSTER.createClient(1, "admin"));
+    LoadConnection own = new TestLoadConnection(ada);
+    LoadConnection other = new TestLoadConnection(CLUSTER.createClient(1, "admin"));
     // Graph IDs are encrypted for each user, so only an earlier grant can have given ada this one.
     setRole(ROLE.replace("urn:own:*", "urn:hidden:1"));
     long hiddenGraphId =
@@ -648,7 +646,8 @@ class GraphPermissionsTest {
             null,
             "abort",
             null,
-            "");
+            "",
+            null);
 
     for (long graphId : new long[] {hiddenGraphId, 0}) {
       assertThatThrownBy(() ->
@@ -675,7 +674,7 @@ class GraphPermissionsTest {
                     new LoadMethods.GroupLoad(1, List.of(1L), ""), new long[] {hiddenGraphId}),
                 Duration.ZERO))
         .hasMessageStartingWith("403");
-    assertThatThrownBy(() -> own.call(LoadMethods.COUNT_RETRACTIONS, hiddenCommit, Duration.ZERO))
+    assertThatThrownBy(() -> own.call(LoadMethods.COUNT_CHANGES, hiddenCommit, Duration.ZERO))
         .hasMessageStartingWith("403");
     assertThatThrownBy(() -> own.call(LoadMethods.SYNCHRONIZE, state, Duration.ZERO))
         .hasMessageStartingWith("403");
@@ -900,51 +899,6 @@ class GraphPermissionsTest {
     }
   }
 
-  /** Sends the requests of a loader over HTTP. */
-  private record Connection(TestClient client, AtomicReference<String> clusterId)
-      implements LoadConnection {
-    Connection(TestClient client) {
-      this(client, new AtomicReference<>());
-    }
-
-    @Override
-    public byte[] sendRequest(String methodName, BodyWriter writer, Duration timeout) {
-      ByteArrayOutputStream body = new ByteArrayOutputStream();
-      try {
-        writer.writeBody(body);
-        HttpRequest.Builder request =
-            client
-                .createRequest(LoadRoutes.PATH_PREFIX + methodName)
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()));
-        if (clusterId.get() != null) {
-          request.header(LoadRoutes.CLUSTER_HEADER, clusterId.get());
-        }
-        HttpResponse<byte[]> response =
-            client.client().send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-        response.headers().firstValue(LoadRoutes.CLUSTER_HEADER).ifPresent(clusterId::set);
-        if (response.statusCode() != 200) {
-          throw new StoreException(
-              StoreException.Code.INVALID_INPUT,
-              response.statusCode() + " " + new String(response.body(), StandardCharsets.UTF_8));
-        }
-        return response.body();
-      } catch (IOException | InterruptedException failure) {
-        throw new StoreException(StoreException.Code.UNAVAILABLE, failure.toString());
-      }
-    }
-
-    @Override
-    public LoadConnection connectTo(String url) {
-      return new Connection(
-          new TestClient(client.client(), url, client.commonHeaders()), clusterId);
-    }
-
-    @Override
-    public String getUrl() {
-      return client.url();
-    }
-  }
-
   private static BulkLoad.Result replaceGraph(TestClient client, String graphIri, String quads)
       throws Exception {
     LoadOptions options =
@@ -961,7 +915,7 @@ class GraphPermissionsTest {
             LoadOptions.DEFAULT_PART_BYTE_COUNT);
     try (BulkLoad load =
         new BulkLoad(
-            new Connection(client),
+            new TestLoadConnection(client),
             List.of("-"),
             new ByteArrayInputStream(quads.getBytes(StandardCharsets.UTF_8)),
             options,

@@ -234,7 +234,8 @@ class RestrictedLoaderTest {
             List.of(data, data),
             null,
             null,
-            "");
+            "",
+            null);
     ListAppender<ILoggingEvent> appender = new ListAppender<>();
     appender.start();
     Logger logger = (Logger) LoggerFactory.getLogger("org.nunatak.audit");
@@ -321,7 +322,7 @@ class RestrictedLoaderTest {
             call(
                 LoadMethods.SYNCHRONIZE,
                 new MemberState(
-                    membership, index, 1, false, null, samples, null, null, null, null, ""));
+                    membership, index, 1, false, null, samples, null, null, null, null, "", null));
         assertThat(group.failure()).isNull();
         if (group.load() != null) {
           return group.load();
@@ -344,7 +345,8 @@ class RestrictedLoaderTest {
               List.of(data),
               null,
               null,
-              ""));
+              "",
+              null));
     }
 
     GroupState publishLoad(String groupName, GroupLoad load, StagedData... data) throws Exception {

@@ -128,7 +128,7 @@ public final class NodeGateway implements Gateway {
     committer = new Committer(context, reader, resolver, snapshots);
     updateQueues = new UpdateQueues(context);
     transactions = new TransactionService(context, reader, resolver, committer);
-    bulkCommits = new BulkCommitService(context, reader, quadPages, committer);
+    bulkCommits = new BulkCommitService(context, reader, quadPages, committer, resolver);
     leaderTracker.addListener(
         heartbeat -> replica.reportProgress(heartbeat, snapshots.findOldestPin()));
   }

@@ -88,9 +88,23 @@ public final class ClusterState {
           loads = put(loads, new OpenLoad(position, false, null), OpenLoad::loadId);
       case LogRecord.BeginStaging(long loadId) ->
           loads =
-              put(loads, new OpenLoad(loadId, true, findSegmentDigest(loadId)), OpenLoad::loadId);
+              findHold(loadId) != null
+                  ? loads
+                  : put(
+                      loads,
+                      new OpenLoad(loadId, true, findSegmentDigest(loadId)),
+                      OpenLoad::loadId);
       case LogRecord.FixLoadSegments(long loadId, String digest) ->
-          loads = put(loads, new OpenLoad(loadId, true, digest), OpenLoad::loadId);
+          loads =
+              findHold(loadId) != null
+                  ? loads
+                  : put(loads, new OpenLoad(loadId, true, digest), OpenLoad::loadId);
+      case LogRecord.HoldLoad(long loadId, LoadHold hold, long expiryEpochMillis) ->
+          loads =
+              put(
+                  loads,
+                  new OpenLoad(loadId, true, findSegmentDigest(loadId), hold, expiryEpochMillis),
+                  OpenLoad::loadId);
       case LogRecord.AbortLoad(long loadId) -> loads = remove(loads, loadId, OpenLoad::loadId);
       case LogRecord.Publish publish -> {
         loads = remove(loads, publish.loadId(), OpenLoad::loadId);
@@ -224,6 +238,19 @@ public final class ClusterState {
         .findAny()
         .map(OpenLoad::segmentDigest)
         .orElse(null);
+  }
+
+  /** Returns null unless the load is held. */
+  public @Nullable LoadHold findHold(long loadId) {
+    return getLoads().stream()
+        .filter(load -> load.loadId() == loadId)
+        .findAny()
+        .map(OpenLoad::hold)
+        .orElse(null);
+  }
+
+  public List<OpenLoad> listHeldLoads() {
+    return getLoads().stream().filter(load -> load.hold() != null).toList();
   }
 
   public boolean isLoadOpen(long loadId) {

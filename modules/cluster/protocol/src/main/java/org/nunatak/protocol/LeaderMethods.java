@@ -179,8 +179,22 @@ public final class LeaderMethods {
   public static final RpcMethod<LogRecord.FixLoadSegments, Long> FIX_LOAD_SEGMENTS =
       RpcMethod.ofControl("leader.fixLoadSegments", LogRecord.FixLoadSegments.class, Long.class);
 
+  /** In place of a position, says that a load is held, and in every new snapshot. */
+  public static final long LOAD_HELD = -1;
+
+  /** Returns a position at which the load is closed, or {@link #LOAD_HELD}. */
   public static final RpcMethod<Long, Long> ABORT_LOAD =
       RpcMethod.ofControl("leader.abortLoad", Long.class, Long.class);
+
+  /** Holds an open load, unless it is held already. Returns {@link #LOAD_HELD}. */
+  public static final RpcMethod<HoldRequest, Long> HOLD_LOAD =
+      RpcMethod.ofControl("leader.holdLoad", HoldRequest.class, Long.class);
+
+  /** Like {@link #ABORT_LOAD}, and also ends a hold. */
+  public static final RpcMethod<Long, Long> ABORT_HELD_LOAD =
+      RpcMethod.ofControl("leader.abortHeldLoad", Long.class, Long.class);
+
+  public record HoldRequest(long loadId, LoadHold hold) {}
 
   /** Adds a member, or updates its address and zone. Returns false for a decommissioned node. */
   public static final RpcMethod<JoinRequest, Boolean> JOIN =

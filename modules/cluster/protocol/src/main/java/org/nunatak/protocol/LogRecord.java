@@ -186,6 +186,11 @@ public sealed interface LogRecord extends LogPayload {
   @Tag(0x6D17)
   record FixLoadSegments(long loadId, String segmentDigest) implements LogRecord {}
 
+  /** Keeps a sealed load open without a loader. */
+  @Since(6)
+  @Tag(0x401D)
+  record HoldLoad(long loadId, LoadHold hold, long expiryEpochMillis) implements LogRecord {}
+
   /** Ends a load without publishing it. */
   @Tag(0x5200)
   record AbortLoad(long loadId) implements LogRecord {}

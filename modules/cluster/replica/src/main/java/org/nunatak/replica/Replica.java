@@ -16,6 +16,7 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
+import org.nunatak.protocol.LoadHold;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.LogSubscription;
@@ -36,7 +37,9 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.read.GraphReplacement;
+import org.nunatak.storage.read.SealedRows;
 import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.storage.staging.OpenedSeal;
 
 /**
  * The storage role of one node: it follows the log, copies what the log does not deliver, reports
@@ -225,6 +228,31 @@ public final class Replica {
   public LocalRead openLatestRead() {
     ReplicaContext.ConsistentView opened = context.openView();
     return createRead(opened, opened.state().position());
+  }
+
+  /**
+   * Opens {@code read} as if a held load were published. The result serves no key whose rows of
+   * that load this node lacks, and must be closed first.
+   */
+  public LocalRead openPreview(LocalRead read, long loadId) {
+    OpenedSeal seal = context.storage().store.openSeal(loadId);
+    SealedRows rows = seal == null ? new SealedRows(_ -> List.of()) : seal.rows();
+    // The hold is read last, so that its end is not taken for a missing seal.
+    LoadHold hold = getClusterState().findHold(loadId);
+    if (hold == null && read.getTimestamp() <= getAppliedPosition()) {
+      rows.close();
+      throw LoadHold.createMissingHoldException(loadId);
+    }
+    SpanSet missingSpans =
+        hold == null
+            ? SpanSet.ALL
+            : SpanSet.of(hold.spans())
+                .subtract(StagingServer.toSpans(seal == null ? null : seal.coverage()));
+    return LocalRead.of(
+        read.getTimestamp(),
+        read.getServedSpans().subtract(missingSpans),
+        read.getView().openPreview(rows),
+        getLexicon());
   }
 
   /** See {@link StatementStore#findCollision}. Blocking. */

@@ -156,6 +156,12 @@ public final class ReplicaMethods {
   public static final RpcMethod<Long, StagedSegments> LIST_SEGMENTS =
       RpcMethod.of("replica.listSegments", Long.class, StagedSegments.class);
 
+  /** Takes the ID of an unpublished load, and returns the keys for which it has an intact seal. */
+  public static final RpcMethod<Long, SealedSpans> LIST_SEALED_SPANS =
+      RpcMethod.of("replica.listSealedSpans", Long.class, SealedSpans.class);
+
+  public record SealedSpans(List<Span> spans) {}
+
   /** Returns a staged segment of a load that is not yet published. */
   public static final RpcMethod<SegmentName, byte[]> READ_SEGMENT =
       RpcMethod.ofBulk("replica.readSegment", SegmentName.class, byte[].class);

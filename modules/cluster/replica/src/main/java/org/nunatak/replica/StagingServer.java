@@ -1,15 +1,21 @@
 package org.nunatak.replica;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.lexicon.SearchStarts;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.DiskAccount;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.storage.staging.SealCoverage;
 
 /** Receives the segments and terms that loaders stage on this node. */
 final class StagingServer {
@@ -52,6 +58,13 @@ final class StagingServer {
         });
     transport.register(ReplicaMethods.SEAL_LOAD, Runnable::run, this::sealLoad);
     transport.register(
+        ReplicaMethods.LIST_SEALED_SPANS,
+        Runnable::run,
+        loadId ->
+            CompletableFuture.completedFuture(
+                new ReplicaMethods.SealedSpans(
+                    toSpans(context.storage().store.listSeals().get(loadId)).getSpans())));
+    transport.register(
         ReplicaMethods.STAGE_TERMS,
         context.environment().getBulkReadExecutor(),
         this::prepareTerms);
@@ -66,6 +79,15 @@ final class StagingServer {
           }
           return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
+  }
+
+  static SpanSet toSpans(@Nullable SealCoverage coverage) {
+    return coverage == null
+        ? SpanSet.EMPTY
+        : SpanSet.of(
+            Lists.transform(
+                coverage.intervals(),
+                keys -> new Span(Keyspace.of(keys.order()), keys.interval())));
   }
 
   private CompletableFuture<Empty> stageSegment(ReplicaMethods.Segment segment) {

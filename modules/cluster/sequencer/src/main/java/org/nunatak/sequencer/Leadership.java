@@ -106,7 +106,7 @@ final class Leadership {
     admission = new WriteAdmission(context, acknowledgements);
     changes = new ChangeAdmission(context, acknowledgements);
     lostBatches = new LostBatchServer(transport, context);
-    loads = new LoadCoordinator(context);
+    loads = new LoadCoordinator(context, acknowledgements);
 
     ranges = new RangeReconfigurer(context);
     retention = new RetentionCoordinator(context, history, acknowledgements, lineage);

@@ -359,6 +359,8 @@ public final class Sequencer implements AutoCloseable {
     register(
         LeaderMethods.FIX_LOAD_SEGMENTS, (leader, record) -> leader.getLoads().fixSegments(record));
     register(LeaderMethods.ABORT_LOAD, (leader, id) -> leader.getLoads().abortLoad(id));
+    register(LeaderMethods.HOLD_LOAD, (leader, request) -> leader.getLoads().holdLoad(request));
+    register(LeaderMethods.ABORT_HELD_LOAD, (leader, id) -> leader.getLoads().abortHeldLoad(id));
     register(
         LeaderMethods.READ_RULES,
         (_, position) -> historyServer.readCatalog(position).thenApply(CatalogVersion::getRules));

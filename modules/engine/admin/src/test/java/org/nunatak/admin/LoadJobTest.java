@@ -26,6 +26,7 @@ import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.job.JobService;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.LoadPolicy;
 
 /** A job loads all files of a location in one commit, at most once, and only while it runs. */
 @Timeout(120)
@@ -154,6 +155,19 @@ class LoadJobTest {
     assertThat(exportText().lines()).hasSize(3);
   }
 
+  @Test
+  void holdsItsLoadOnceDespiteATakeover() throws Exception {
+    writeThreeFiles();
+    JobReport first =
+        awaitSuccess(startJob(input, false, new LoadPolicy(null, 600_000, false, "")));
+
+    cluster.transferJob(first.id());
+
+    assertThat(first.result().heldLoadId()).isPositive();
+    assertThat(awaitSuccess(first.id()).result()).isEqualTo(first.result());
+    assertThat(exportText()).isEmpty();
+  }
+
   /** A second load of these files would create three more blank nodes. */
   private void writeThreeFiles() throws IOException {
     for (String name : List.of("a.nt", "b.nt", "c.nt")) {
@@ -171,8 +185,13 @@ class LoadJobTest {
   }
 
   private long startJob(Path location, boolean replacesGraph) {
+    return startJob(location, replacesGraph, LoadPolicy.DEFAULT);
+  }
+
+  private long startJob(Path location, boolean replacesGraph, LoadPolicy policy) {
     return jobs.startJob(
-            new JobRequest.Load(location.toString(), null, null, null, replacesGraph, false, ""),
+            new JobRequest.Load(
+                location.toString(), null, null, null, replacesGraph, false, "", policy),
             ClusterJob.NO_HOLD,
             "admin",
             AdminCluster.TIMEOUT)

@@ -228,7 +228,10 @@ final class PlanRun {
     }
     ReadRecorder recorder = request.readRecorder();
     boolean avoidsStages =
-        recorder != null && plan.cost() < OBSERVED_PLAN_NANOS && recorder.needsObservedReads();
+        request.isPreview()
+            || (recorder != null
+                && plan.cost() < OBSERVED_PLAN_NANOS
+                && recorder.needsObservedReads());
     StagedPlan stages = avoidsStages ? StagedPlan.NONE : coordinator.planStages(planned);
     if (!stages.fragments().isEmpty()) {
       running.markLong();

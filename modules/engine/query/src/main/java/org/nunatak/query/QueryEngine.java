@@ -1,6 +1,7 @@
 package org.nunatak.query;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Suppliers;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +20,13 @@ import org.nunatak.expression.QueryTerms;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.dictionary.TermResolver;
+import org.nunatak.gateway.snapshot.PreviewSnapshot;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.GraphSet;
 import org.nunatak.query.access.LocalSource;
 import org.nunatak.query.access.OverlaySource;
+import org.nunatak.query.access.PreviewSource;
 import org.nunatak.query.access.RecordingSource;
 import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.SpanOperations;
@@ -69,6 +73,7 @@ public final class QueryEngine implements AutoCloseable {
   private final ThreadPoolExecutor bulkReadExecutor;
   private final SpanOperations spanOperations;
   private final Statistics statistics;
+  private final Supplier<Statistics> previewStatistics;
   private final LongUnaryOperator rowCountAdjuster;
   private final StageCoordinator coordinator;
   private final StageServer stageServer;
@@ -117,6 +122,7 @@ public final class QueryEngine implements AutoCloseable {
     this.memoryLimits = memoryLimits;
     this.arrayPool = new ArrayPool(gateway.getMemory());
     this.statistics = new Statistics(gateway.getMemory());
+    this.previewStatistics = Suppliers.memoize(() -> new Statistics(gateway.getMemory()));
     this.scheduler =
         new QueryScheduler(
             coreCount,
@@ -187,10 +193,23 @@ public final class QueryEngine implements AutoCloseable {
     return prepareAlgebra(query.getAlgebra().addInference(schema));
   }
 
+  /**
+   * Returns a copy of {@code query} for previews, whose plans and statistics other queries do not
+   * share.
+   */
+  public PreparedQuery preparePreview(PreparedQuery query) {
+    return prepareAlgebra(query.getAlgebra(), previewStatistics.get());
+  }
+
   private PreparedQuery prepareAlgebra(QueryAlgebra algebra) {
+    return prepareAlgebra(algebra, statistics);
+  }
+
+  private PreparedQuery prepareAlgebra(QueryAlgebra algebra, Statistics planStatistics) {
     return new PreparedQuery(
         algebra,
-        query -> new PlanCache(query, statistics, rowCountAdjuster, memoryLimits.heapByteLimit()),
+        query ->
+            new PlanCache(query, planStatistics, rowCountAdjuster, memoryLimits.heapByteLimit()),
         null);
   }
 
@@ -240,7 +259,9 @@ public final class QueryEngine implements AutoCloseable {
   public String explainQuery(PreparedQuery query, QueryRequest request) {
     PlannedQuery planned = planQuery(query, request, (_, _, _, _) -> {});
     return new PlanFormatter(query.getQuery().symbols(), planned.bindings(), null, Map.of())
-        .formatPlan(planned.plan(), coordinator.planStages(planned).fragments());
+        .formatPlan(
+            planned.plan(),
+            request.isPreview() ? List.of() : coordinator.planStages(planned).fragments());
   }
 
   /** Runs a query, discards its rows, and returns its plan with actual row counts and times. */
@@ -295,6 +316,10 @@ public final class QueryEngine implements AutoCloseable {
 
   /** Returns the statements of {@code snapshot}, for reads that no transaction depends on. */
   public StatementSource openSource(Snapshot snapshot, Deadline deadline) {
+    if (snapshot instanceof PreviewSnapshot preview) {
+      return new PreviewSource(
+          spanOperations, preview, gateway.getClusterState().getRangeMap(), deadline);
+    }
     return openSource(
         snapshot.getLocalRead(), snapshot.getCopyRead(), gateway.getReadCopies(), deadline);
   }
@@ -416,7 +441,7 @@ public final class QueryEngine implements AutoCloseable {
             planned.plan(), query.getPlans(), bindings, textSearch, request::beginUnobservedRead)) {
       planned = getPlan(query, bindings, bindings.source().isLocal(), mayGuess);
     }
-    if (!coordinator.needsPartitionedPlan(planned.plan())) {
+    if (request.isPreview() || !coordinator.needsPartitionedPlan(planned.plan())) {
       return planned;
     }
     PlannedQuery partitioned = getPlan(query, bindings, false, false);

@@ -2,6 +2,7 @@ package org.nunatak.query;
 
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.QueryTerms;
+import org.nunatak.gateway.snapshot.PreviewSnapshot;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.access.ChangeLog;
@@ -49,6 +50,11 @@ public record QueryRequest(
         serviceHandler,
         null,
         null);
+  }
+
+  /** Returns whether the query reads a held load, which no stage includes. */
+  boolean isPreview() {
+    return snapshot instanceof PreviewSnapshot;
   }
 
   /** Returns whether the query may see terms that are newer than its snapshot. */

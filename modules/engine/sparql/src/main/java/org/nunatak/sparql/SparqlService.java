@@ -206,6 +206,13 @@ public final class SparqlService {
     return new SnapshotBrowser(runner, options);
   }
 
+  public PreviewService getPreviews() {
+    return new PreviewService(
+        runner,
+        inference,
+        (text, options) -> findShape(text, NumberedQuery.keepVariables(text), options));
+  }
+
   public GraphStore getGraphStore() {
     return graphStore;
   }

@@ -56,6 +56,7 @@ import org.nunatak.storage.segment.SegmentEncoder;
 import org.nunatak.storage.segment.TermProvider;
 import org.nunatak.storage.staging.DetachedRun;
 import org.nunatak.storage.staging.LoadStager;
+import org.nunatak.storage.staging.OpenedSeal;
 import org.nunatak.storage.staging.Replacement;
 import org.nunatak.storage.staging.SealCoverage;
 import org.nunatak.storage.staging.SealedLoad;
@@ -411,6 +412,11 @@ public final class LsmStore implements StatementStore {
   @Override
   public Map<Long, SealCoverage> listSeals() {
     return loads.listSeals();
+  }
+
+  @Override
+  public @Nullable OpenedSeal openSeal(long loadId) {
+    return loads.openSeal(loadId);
   }
 
   @Override

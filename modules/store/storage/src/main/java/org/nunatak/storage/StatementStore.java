@@ -17,6 +17,7 @@ import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.storage.row.Retention;
 import org.nunatak.storage.row.VersionBatch;
 import org.nunatak.storage.staging.DetachedRun;
+import org.nunatak.storage.staging.OpenedSeal;
 import org.nunatak.storage.staging.Replacement;
 import org.nunatak.storage.staging.SealCoverage;
 import org.nunatak.storage.staging.StagedSegments;
@@ -172,6 +173,9 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
 
   /** Returns the coverage of each sealed and unpublished load, by its ID. */
   Map<Long, SealCoverage> listSeals();
+
+  /** Returns null unless the load is unpublished, and has an intact seal. Thread-safe. */
+  @Nullable OpenedSeal openSeal(long loadId);
 
   /**
    * Encodes the rows that a sealed load has in a prefix of {@code interval}. Fails with {@code

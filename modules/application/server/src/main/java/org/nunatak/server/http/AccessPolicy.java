@@ -140,6 +140,8 @@ public record AccessPolicy(
         .putHeader(
             HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS,
             HttpExchange.SNAPSHOT_HEADER
+                + ", "
+                + HttpExchange.PREVIEW_HEADER
                 + ", Retry-After, Location, "
                 + HttpExchange.END_MARKER_HEADER);
   }

@@ -30,6 +30,9 @@ public final class GrantAuthorizer {
           .putAll("GET", "/sparql", "/data", "/data/*", "/export", "/changes", "/commits", "/diff")
           .putAll("GET", "/status", "/session", "/running", "/snapshots")
           .putAll("GET", "/completions", "/resource")
+          .putAll("GET", "/held", "/held/changes")
+          .putAll("POST", "/held/check", "/held/publish")
+          .putAll("DELETE", "/held")
           .putAll("PUT", "/data", "/data/*")
           .putAll("DELETE", "/data", "/data/*")
           .putAll("POST", "/sparql", "/update", "/data", "/data/*", "/patch")
@@ -37,7 +40,7 @@ public final class GrantAuthorizer {
           .putAll("POST", "/load/nodes", "/load/open", "/load/poll", "/load/part", "/load/intern")
           .putAll("POST", "/load/quads", "/load/reserve", "/load/timeline")
           .putAll("POST", "/load/compression", "/load/compressed-part")
-          .putAll("POST", "/load/retract", "/load/snapshot", "/load/count", "/load/sort")
+          .putAll("POST", "/load/retract", "/load/snapshot", "/load/changes", "/load/sort")
           .putAll("POST", "/load/share", "/load/stage", "/load/close", "/load/synchronize")
           .build();
 

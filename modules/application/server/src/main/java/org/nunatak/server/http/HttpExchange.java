@@ -35,6 +35,9 @@ public final class HttpExchange {
   /** The response header with the snapshot that was read, or the commit timestamp. */
   public static final String SNAPSHOT_HEADER = "Nunatak-Snapshot";
 
+  /** In place of a snapshot, names the held load that a response includes. */
+  public static final String PREVIEW_HEADER = "Nunatak-Preview";
+
   public static final String TIME_HEADER = "Nunatak-Time";
   public static final String USER_HEADER = "Nunatak-User";
 

@@ -33,6 +33,11 @@ final class LoadReports {
             load,
             LoadReports::mergeSessions));
     for (OpenLoad load : openLoads) {
+      if (load.hold() != null) {
+        loads.put(
+            "load " + load.loadId(),
+            new LoadReport(load.loadId(), "", "held", 0, 0, load.hold().user(), ""));
+      }
       loads.putIfAbsent(
           "load " + load.loadId(),
           new LoadReport(load.loadId(), "", load.isStaging() ? "staging" : "open", 0, 0, "", ""));

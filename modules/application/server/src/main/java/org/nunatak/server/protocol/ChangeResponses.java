@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /** Sends the counts of writes, and the counts or the patch of dry runs. */
 public record ChangeResponses(Gateway gateway, AdminService adminService) {
   public static final String DRY_RUN = "dry-run";
-  static final String COUNTS = "counts";
+  public static final String COUNTS = "counts";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeResponses.class);
   private static final List<String> MEDIA_TYPES =
@@ -103,7 +103,7 @@ public record ChangeResponses(Gateway gateway, AdminService adminService) {
   }
 
   /** Answers a committed write, with its counts if the request asks for them. */
-  void sendCommit(
+  public void sendCommit(
       HttpExchange exchange,
       long position,
       boolean hasCreatedGraph,

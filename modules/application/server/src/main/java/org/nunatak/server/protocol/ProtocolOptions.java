@@ -13,9 +13,9 @@ import org.nunatak.server.http.Parameters;
 import org.nunatak.sparql.RequestOptions;
 
 /** Reads the parameters and headers that all SPARQL and Graph Store requests share. */
-final class ProtocolOptions {
+public final class ProtocolOptions {
   /** The base of relative IRIs. It is not the request URL, so that every node resolves alike. */
-  static final String BASE_IRI = "http://nunatak.invalid/";
+  public static final String BASE_IRI = "http://nunatak.invalid/";
 
   private ProtocolOptions() {}
 

@@ -3,12 +3,14 @@ package org.nunatak.server.protocol;
 import com.google.common.net.MediaType;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.bulk.HeldLoad;
 import org.nunatak.gateway.change.ChangeReport;
 import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.load.parse.RdfSource;
@@ -33,6 +35,7 @@ import org.nunatak.sparql.SparqlService;
 public record SparqlRoutes(
     SparqlService service,
     ChangeResponses changes,
+    HeldLoadFinder heldLoads,
     SnapshotTimeResolver timeResolver,
     TimelineService timelines,
     RunningRequests runningRequests,
@@ -60,7 +63,8 @@ public record SparqlRoutes(
           "CXML_redir_for_hrefs");
 
   private static final Set<String> QUERY_PARAMETERS =
-      listParameters("query", "explain", "download", "default-graph-uri", "named-graph-uri");
+      listParameters(
+          "query", "held", "explain", "download", "default-graph-uri", "named-graph-uri");
   private static final Set<String> UPDATE_PARAMETERS =
       listParameters("update", "counts", "dry-run", "using-graph-uri", "using-named-graph-uri");
 
@@ -138,7 +142,8 @@ public record SparqlRoutes(
     try {
       timeResolver.resolveParameter(
           exchange.getParameters(), "snapshot", registration.getDeadline());
-      GrantPrediction prediction = exchange.getGrantPrediction();
+      GrantPrediction prediction =
+          exchange.getParameters().get("held") == null ? exchange.getGrantPrediction() : null;
       GraphAccess access = prediction != null ? prediction.access() : exchange.getAccess();
       result =
           startQuery(
@@ -166,6 +171,7 @@ public record SparqlRoutes(
 
     ParsedQuery query = service.parseQuery(text, options);
 
+    HeldLoad heldLoad = findPreviewedLoad(exchange, options);
     String explain = exchange.getParameters().get("explain");
     if (explain != null) {
       if (!explain.equals("plan") && !explain.equals("analyze")) {
@@ -173,11 +179,19 @@ public record SparqlRoutes(
       }
       exchange.sendText(
           "text/plain",
-          service.explainQuery(
-              query, options.withAccess(exchange.getAccess()), explain.equals("analyze")));
+          heldLoad != null
+              ? service
+                  .getPreviews()
+                  .explainQuery(heldLoad, query, options, explain.equals("analyze"))
+              : service.explainQuery(
+                  query, options.withAccess(exchange.getAccess()), explain.equals("analyze")));
       return CompletableFuture.completedFuture(null);
     }
     ResultResponse response = new ResultResponse(exchange, query.getForm(), timelines::toTimestamp);
+    if (heldLoad != null) {
+      service.getPreviews().executeQuery(heldLoad, query, options, response.getFormat(), response);
+      return CompletableFuture.completedFuture(null);
+    }
     return service.startQuery(
         query,
         options,
@@ -185,6 +199,20 @@ public record SparqlRoutes(
         exchange.getGrantPrediction(),
         response.getFormat(),
         response);
+  }
+
+  private @Nullable HeldLoad findPreviewedLoad(HttpExchange exchange, RequestOptions options) {
+    OptionalLong loadId = exchange.getParameters().getLong("held");
+    if (loadId.isEmpty()) {
+      return null;
+    }
+    if (options.snapshot().isPresent()) {
+      throw new HttpException(400, "held cannot be combined with snapshot");
+    }
+    HeldLoad load = heldLoads.requireOwnLoad(exchange, loadId.getAsLong(), options.deadline());
+    exchange.setHeader(HttpExchange.PREVIEW_HEADER, Long.toString(load.getLoadId()));
+    exchange.setHeader("Cache-Control", "no-store");
+    return load;
   }
 
   private void executeUpdate(HttpExchange exchange, String text) throws IOException {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
@@ -15,6 +16,8 @@ import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LoadPolicy;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.StoreException;
@@ -55,6 +58,11 @@ public final class BulkCommit {
   private long openPosition;
 
   private boolean isResumed;
+  private volatile @Nullable LoadPolicy policy;
+
+  /** Present if this instance acts for the owner of a held load, whose segments are sealed. */
+  private volatile @Nullable Function<BulkCommits.Publication, CompletableFuture<Long>>
+      heldPublisher;
 
   private boolean isKeptAlive = true;
   private boolean isKeepAlivePending;
@@ -86,12 +94,26 @@ public final class BulkCommit {
         });
   }
 
+  void resumeHeldLoad(
+      long heldLoadId, Function<BulkCommits.Publication, CompletableFuture<Long>> publisher) {
+    heldPublisher = publisher;
+    resumeLoad(heldLoadId);
+  }
+
+  /** Applies {@code newPolicy} to a later publication. Needs cluster version 6. */
+  public void setPolicy(LoadPolicy newPolicy) {
+    policy = newPolicy;
+  }
+
   /** Returns the load's ID once segments can be staged. Fails as {@link #getOutcome} does. */
   public CompletableFuture<Long> getLoadId() {
     return preparedLoadId.copy();
   }
 
-  /** Returns the commit timestamp. After a failure other than {@code TIMEOUT}, nothing commits. */
+  /**
+   * Returns the commit timestamp, or {@link LeaderMethods#LOAD_HELD}. After a failure other than
+   * {@code TIMEOUT}, nothing commits.
+   */
   public CompletableFuture<Long> getOutcome() {
     return outcome.copy();
   }
@@ -202,8 +224,12 @@ public final class BulkCommit {
     IdempotencyKey key = publication.key();
     idempotencyKey = key;
     long publishedLoadId = loadId;
+    var publisher = heldPublisher;
     runStep(
-        () -> requests.publishLoad(publishedLoadId, publication),
+        () ->
+            publisher != null
+                ? publisher.apply(publication)
+                : requests.publishLoad(publishedLoadId, publication, policy),
         timestamp -> {
           // The outcome may be that of an earlier load with the same key.
           if (key != null) {
@@ -288,7 +314,7 @@ public final class BulkCommit {
         error -> fail(interpretFailure(StoreException.from(error), refusal)));
   }
 
-  /** Aborts the load unless it is published, and returns its timestamp if it is. */
+  /** Aborts the load unless it is published or held, and then returns that outcome. */
   private CompletableFuture<Long> closeLoad(
       long closedLoadId, @Nullable IdempotencyKey key, long earliestPosition) {
     // The log may have released the beginning of a resumed load, and the abort ends the evidence.
@@ -298,10 +324,13 @@ public final class BulkCommit {
             : CompletableFuture.completedFuture(earliestPosition);
     return lookupStart.thenCompose(position ->
         retryUnlessReleased(() ->
-            requests
-                .abortLoad(closedLoadId)
+            (heldPublisher != null
+                    ? requests.abortHeldLoad(closedLoadId)
+                    : requests.abortLoad(closedLoadId))
                 .thenCompose(closedPosition ->
-                    requests.findOutcome(closedLoadId, key, position, closedPosition))));
+                    closedPosition == LeaderMethods.LOAD_HELD
+                        ? CompletableFuture.completedFuture(closedPosition)
+                        : requests.findOutcome(closedLoadId, key, position, closedPosition))));
   }
 
   /** Returns the last committed position if the load is still open, and else its beginning. */

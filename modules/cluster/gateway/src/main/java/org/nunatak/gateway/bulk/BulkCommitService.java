@@ -1,42 +1,55 @@
 package org.nunatak.gateway.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.nunatak.gateway.commit.Committer;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.OpenLoad;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.protocol.Span;
+import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.staging.StagedSegments;
 
 /** The {@link BulkCommits} of a node. */
 public final class BulkCommitService implements BulkCommits {
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+
   private final GatewayContext context;
   private final StagingClient staging;
   private final LoadRequests requests;
   private final Committer committer;
 
   public BulkCommitService(
-      GatewayContext context, RangeReader reader, QuadPages quadPages, Committer committer) {
+      GatewayContext context,
+      RangeReader reader,
+      QuadPages quadPages,
+      Committer committer,
+      TermResolver terms) {
     this.context = context;
     this.committer = committer;
     staging = new StagingClient(context);
-    requests = new LoadRequests(context, reader, quadPages, committer, staging);
+    requests = new LoadRequests(context, reader, quadPages, committer, staging, terms);
   }
 
   @Override
@@ -51,6 +64,40 @@ public final class BulkCommitService implements BulkCommits {
     BulkCommit commit = new BulkCommit(context, requests, committer);
     commit.resumeLoad(loadId);
     return commit;
+  }
+
+  BulkCommit resumeHeldLoad(long loadId, Function<Publication, CompletableFuture<Long>> publisher) {
+    BulkCommit commit = new BulkCommit(context, requests, committer);
+    commit.resumeHeldLoad(loadId, publisher);
+    return commit;
+  }
+
+  @Override
+  public CompletableFuture<List<OpenLoad>> listHeldLoads(long snapshot) {
+    CompletableFuture<Void> applied = context.replica().waitForApplied(snapshot);
+    return Futures.waitAtMost(context.loop(), applied, CATCH_UP_TIMEOUT)
+        .thenApply(_ -> {
+          if (!applied.isDone()) {
+            throw new StoreException(
+                StoreException.Code.UNAVAILABLE, "the node is behind the cluster");
+          }
+          return context.getState().listHeldLoads();
+        });
+  }
+
+  @Override
+  public HeldLoad getHeldLoad(OpenLoad load) {
+    return new HeldLoad(context, this, requests, load.loadId(), requireNonNull(load.hold()));
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> findPublication(long loadId, long snapshot) {
+    return requests.findPublication(loadId, snapshot);
+  }
+
+  @Override
+  public LocalRead openPreviewRead(LocalRead read, long loadId) {
+    return context.replica().openPreview(read, loadId);
   }
 
   @Override

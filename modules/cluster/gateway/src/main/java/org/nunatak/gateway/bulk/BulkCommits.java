@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -15,9 +16,11 @@ import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.OpenLoad;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.Submission;
+import org.nunatak.replica.LocalRead;
 import org.nunatak.runtime.Authorization;
 import org.nunatak.storage.staging.StagedSegments;
 
@@ -209,6 +212,21 @@ public interface BulkCommits {
    * @param outageTimeout how long to wait for a cluster that refuses to begin it
    */
   BulkCommit beginLoad(List<KeySample> samples, Duration outageTimeout);
+
+  /** Returns the loads that are held at the issued {@code snapshot}, or later. */
+  CompletableFuture<List<OpenLoad>> listHeldLoads(long snapshot);
+
+  /** Takes an element of {@link #listHeldLoads}. */
+  HeldLoad getHeldLoad(OpenLoad load);
+
+  /**
+   * Returns the position of a load that was published at or before {@code snapshot}, if the log
+   * still has that.
+   */
+  CompletableFuture<OptionalLong> findPublication(long loadId, long snapshot);
+
+  /** See {@code Replica#openPreview}. */
+  LocalRead openPreviewRead(LocalRead read, long loadId);
 
   /** Drives a load whose ID another {@link BulkCommit}, on any node, has returned. */
   BulkCommit resumeLoad(long loadId);

@@ -1,13 +1,17 @@
 package org.nunatak.gateway.bulk;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
@@ -17,6 +21,7 @@ import org.nunatak.gateway.commit.Committer;
 import org.nunatak.gateway.commit.RecordSource;
 import org.nunatak.gateway.commit.ShapeChecker;
 import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Attribution;
@@ -25,10 +30,13 @@ import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.KeySample;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LoadHold;
+import org.nunatak.protocol.LoadPolicy;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.Submission;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.replica.LocalRead;
@@ -58,6 +66,8 @@ final class LoadRequests {
   private final QuadPages quadPages;
   private final Committer committer;
   private final StagingClient staging;
+  private final SealedChanges sealedChanges;
+  private final RetractionGuard guard;
   private final RangeReader.Operation<CollisionQuery, CollisionFinder.Changes> collisionRead;
 
   LoadRequests(
@@ -65,7 +75,10 @@ final class LoadRequests {
       RangeReader reader,
       QuadPages quadPages,
       Committer committer,
-      StagingClient staging) {
+      StagingClient staging,
+      TermResolver terms) {
+    sealedChanges = new SealedChanges(context, reader);
+    guard = new RetractionGuard(sealedChanges, terms);
     this.quadPages = quadPages;
     this.context = context;
     this.committer = committer;
@@ -76,6 +89,18 @@ final class LoadRequests {
                 "load.findCollision", CollisionQuery.class, CollisionFinder.Changes.class),
             context.environment().getBackgroundExecutor(),
             this::findLocalCollision);
+  }
+
+  StagingClient getStaging() {
+    return staging;
+  }
+
+  SealedChanges getSealedChanges() {
+    return sealedChanges;
+  }
+
+  RetractionGuard getGuard() {
+    return guard;
   }
 
   CompletableFuture<Long> beginLoad() {
@@ -124,9 +149,14 @@ final class LoadRequests {
         .thenAccept(_ -> {});
   }
 
-  CompletableFuture<Long> publishLoad(long loadId, BulkCommits.Publication publication) {
+  /**
+   * Returns the position of the commit, or {@link LeaderMethods#LOAD_HELD}. Without a {@code
+   * policy}, the load may retract anything.
+   */
+  CompletableFuture<Long> publishLoad(
+      long loadId, BulkCommits.Publication publication, @Nullable LoadPolicy policy) {
     if (!publication.isReported()) {
-      return sealAndPublish(loadId, publication);
+      return sealAndPublish(loadId, publication, policy);
     }
     // A replica publishes whatever it has sealed, so all seals of a load need the same receipts.
     return CompletableFuture.supplyAsync(
@@ -138,7 +168,7 @@ final class LoadRequests {
                     LeaderMethods.FIX_LOAD_SEGMENTS,
                     new LogRecord.FixLoadSegments(loadId, digest),
                     CONTROL_TIMEOUT))
-        .thenCompose(_ -> sealAndPublish(loadId, publication));
+        .thenCompose(_ -> sealAndPublish(loadId, publication, policy));
   }
 
   private static String computeDigest(List<BulkCommits.Receipt> receipts) {
@@ -151,7 +181,8 @@ final class LoadRequests {
     return hasher.hash().toString();
   }
 
-  private CompletableFuture<Long> sealAndPublish(long loadId, BulkCommits.Publication publication) {
+  private CompletableFuture<Long> sealAndPublish(
+      long loadId, BulkCommits.Publication publication, @Nullable LoadPolicy policy) {
     RetractionCheck check = publication.check();
     IdempotencyKey key = publication.key();
 
@@ -163,21 +194,106 @@ final class LoadRequests {
             check != null && check.isReplacement())
         .sealLoad()
         .thenCompose(spans -> {
-          LogRecord.Publish record =
-              new LogRecord.Publish(getTransactionId(loadId, key), loadId, spans);
-          return context
-              .getCopies()
-              .announceLoad(record)
-              .thenCompose(_ -> commitPublication(record, publication));
+          LogRecord.Publish record = createRecord(loadId, key, spans);
+          CompletableFuture<Void> guardCheck =
+              policy == null || policy.isDryRun() || check == null
+                  ? CompletableFuture.completedFuture(null)
+                  : guard.checkLoad(record, check.baseSnapshot(), policy.retractionLimit());
+          return guardCheck.thenCompose(_ ->
+              policy != null && policy.isHeld()
+                  ? holdLoad(record, publication, policy)
+                  : commitSealedLoad(
+                      record,
+                      publication,
+                      policy,
+                      (_, _) -> CompletableFuture.completedFuture(null)));
         });
   }
 
+  static LogRecord.Publish createRecord(
+      long loadId, @Nullable IdempotencyKey key, List<LogRecord.StagedSpan> spans) {
+    return new LogRecord.Publish(getTransactionId(loadId, key), loadId, spans);
+  }
+
+  private CompletableFuture<Long> holdLoad(
+      LogRecord.Publish record, BulkCommits.Publication publication, LoadPolicy policy) {
+    RetractionCheck check = publication.check();
+    checkArgument(
+        check == null || check.isReplacement(),
+        "load %s retracts, but is no replacement",
+        record.loadId());
+    if (check != null && check.replacedGraphIds().length > LoadHold.MAX_GRAPH_COUNT) {
+      throw new StoreException(
+          StoreException.Code.LIMIT_EXCEEDED,
+          "the load replaces %d graphs, and a held load at most %d"
+              .formatted(check.replacedGraphIds().length, LoadHold.MAX_GRAPH_COUNT));
+    }
+    for (LogRecord.StagedSpan staged : record.spans()) {
+      if (!context.getState().getRangeMap().findRanges(staged.span()).stream()
+          .allMatch(range -> range.hasMajority(staged.nodeIds()::contains))) {
+        // The leader tells whether the load has ended meanwhile.
+        return keepLoadAlive(record.loadId())
+            .thenApply(_ -> {
+              throw new StoreException(
+                  StoreException.Code.UNAVAILABLE,
+                  "load %d is not sealed on a majority of the replicas of a %s range"
+                      .formatted(record.loadId(), staged.span().keyspace()));
+            });
+      }
+    }
+    LoadHold hold =
+        new LoadHold(
+            publication.user(),
+            publication.message(),
+            policy,
+            SpanSet.of(Lists.transform(record.spans(), LogRecord.StagedSpan::span)).getSpans(),
+            check == null ? 0 : check.baseSnapshot(),
+            check == null ? List.of() : Longs.asList(check.scope()),
+            check == null ? List.of() : Longs.asList(check.replacedGraphIds()),
+            publication.isRebasable());
+    return publication
+        .authorization()
+        .confirmCurrent()
+        .thenCompose(_ ->
+            context
+                .leader()
+                .call(
+                    LeaderMethods.HOLD_LOAD,
+                    new LeaderMethods.HoldRequest(record.loadId(), hold),
+                    CONTROL_TIMEOUT));
+  }
+
+  /** Each rebased record must pass the limit of {@code policy}, and then {@code rebaseVerifier}. */
+  CompletableFuture<Long> commitSealedLoad(
+      LogRecord.Publish record,
+      BulkCommits.Publication publication,
+      @Nullable LoadPolicy policy,
+      HeldLoad.Verifier rebaseVerifier) {
+    HeldLoad.Verifier verifier =
+        policy == null
+            ? rebaseVerifier
+            : (rebased, position) ->
+                guard
+                    .checkLoad(rebased, position, policy.retractionLimit())
+                    .thenCompose(_ -> rebaseVerifier.verifyLoad(rebased, position));
+    return context
+        .getCopies()
+        .announceLoad(record)
+        .thenCompose(_ -> commitPublication(record, publication, verifier));
+  }
+
+  ReplacementRebaser createRebaser(LogRecord.Publish record, RetractionCheck check) {
+    return new ReplacementRebaser(quadPages, staging.getBackgroundExecutor(), record, check);
+  }
+
   private CompletableFuture<Long> commitPublication(
-      LogRecord.Publish record, BulkCommits.Publication publication) {
+      LogRecord.Publish record,
+      BulkCommits.Publication publication,
+      HeldLoad.Verifier rebaseVerifier) {
     Deadline deadline = context.startDeadline(PUBLISH_TIMEOUT);
     deadline.setAuthorization(publication.authorization());
     deadline.setCommitMessage(publication.message());
-    PublicationSource source = new PublicationSource(record, publication);
+    PublicationSource source = new PublicationSource(record, publication, rebaseVerifier);
     return committer
         .startAttempt(record.id(), publication.key(), publication.user(), deadline)
         .commitRecord(source, source.scope.baseSnapshot(), publication.reads(), null);
@@ -188,18 +304,19 @@ final class LoadRequests {
     private final BulkCommits.Publication publication;
     private final Submission.LoadScope scope;
     private final @Nullable ReplacementRebaser rebaser;
+    private final HeldLoad.Verifier rebaseVerifier;
 
-    PublicationSource(LogRecord.Publish record, BulkCommits.Publication publication) {
+    PublicationSource(
+        LogRecord.Publish record,
+        BulkCommits.Publication publication,
+        HeldLoad.Verifier rebaseVerifier) {
+      this.rebaseVerifier = rebaseVerifier;
       sealedRecord = record;
       this.publication = publication;
       scope = publication.createScope();
       rebaser =
           publication.isRebasable()
-              ? new ReplacementRebaser(
-                  quadPages,
-                  staging.getBackgroundExecutor(),
-                  record,
-                  requireNonNull(publication.check()))
+              ? createRebaser(record, requireNonNull(publication.check()))
               : null;
     }
 
@@ -226,6 +343,10 @@ final class LoadRequests {
           ? RecordSource.super.rebaseRecord(position)
           : rebaser
               .rebaseLoad(position)
+              .thenCompose(result ->
+                  result.isEmpty()
+                      ? CompletableFuture.completedFuture(result)
+                      : rebaseVerifier.verifyLoad(result.get(), position).thenApply(_ -> result))
               .thenApply(result ->
                   result.map(rebased ->
                       createCandidate(rebased, publication.createRebasedScope(position))));
@@ -285,12 +406,26 @@ final class LoadRequests {
     return TransactionId.ofIdempotencyKey(key != null ? key.value() : "\0load " + loadId);
   }
 
-  /** Aborts the load, unless it is published. Returns a position at which it is closed. */
+  CompletableFuture<OptionalLong> findPublication(long loadId, long snapshot) {
+    return loadId <= 0 || loadId > snapshot
+        ? CompletableFuture.completedFuture(OptionalLong.empty())
+        : requestOutcome(getTransactionId(loadId, null), loadId)
+            .thenApply(result ->
+                result instanceof Submission.Committed commit
+                    ? OptionalLong.of(commit.timestamp())
+                    : OptionalLong.empty());
+  }
+
+  CompletableFuture<Long> abortHeldLoad(long loadId) {
+    return context.leader().call(LeaderMethods.ABORT_HELD_LOAD, loadId, CONTROL_TIMEOUT);
+  }
+
+  /** See {@link LeaderMethods#ABORT_LOAD}. */
   CompletableFuture<Long> abortLoad(long loadId) {
     return context.leader().call(LeaderMethods.ABORT_LOAD, loadId, CONTROL_TIMEOUT);
   }
 
-  private CompletableFuture<List<Key>> findLoadCollisions(
+  CompletableFuture<List<Key>> findLoadCollisions(
       LogRecord.Publish publish,
       long afterTimestamp,
       long throughTimestamp,

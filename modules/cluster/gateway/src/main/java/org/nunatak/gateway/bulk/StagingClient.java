@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.TransferTimeouts;
 import org.nunatak.replica.ReplicaMethods;
 import org.nunatak.rpc.RpcMethod;
@@ -72,6 +73,13 @@ final class StagingClient {
 
   CompletableFuture<Optional<StagedSegments>> listSegments(long nodeId, long loadId) {
     return tryCall(nodeId, ReplicaMethods.LIST_SEGMENTS, loadId);
+  }
+
+  /** The result is empty if the node does not answer. */
+  CompletableFuture<SpanSet> listSealedSpans(long nodeId, long loadId) {
+    return tryCall(nodeId, ReplicaMethods.LIST_SEALED_SPANS, loadId)
+        .thenApply(
+            response -> response.map(sealed -> SpanSet.of(sealed.spans())).orElse(SpanSet.EMPTY));
   }
 
   CompletableFuture<Optional<byte[]>> readSegment(long nodeId, ReplicaMethods.SegmentName name) {

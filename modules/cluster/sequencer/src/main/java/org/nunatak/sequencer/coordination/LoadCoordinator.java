@@ -7,16 +7,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LoadHold;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.OpenLoad;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
+import org.nunatak.sequencer.leader.AcknowledgementTracker;
 import org.nunatak.sequencer.leader.LeaderContext;
+import org.nunatak.sequencer.time.ClusterClock;
 
-/** Begins, prepares and aborts bulk loads. */
+/** Begins, prepares, holds and aborts bulk loads. */
 public final class LoadCoordinator {
   /** Scattering only improves balance, so a load proceeds without it after this time. */
   private static final Duration PREPARATION_TIMEOUT = Duration.ofSeconds(30);
@@ -24,11 +28,13 @@ public final class LoadCoordinator {
   private record Preparation(long startNanos, CompletableFuture<Long> future) {}
 
   private final LeaderContext context;
+  private final AcknowledgementTracker acknowledgements;
   private final Map<Long, Long> keepAliveNanosByLoad = new HashMap<>();
   private final Map<Long, Set<Long>> requestIdsByLoad = new HashMap<>();
   private final Map<Long, Preparation> preparationsByLoad = new TreeMap<>();
 
-  public LoadCoordinator(LeaderContext context) {
+  public LoadCoordinator(LeaderContext context, AcknowledgementTracker acknowledgements) {
+    this.acknowledgements = acknowledgements;
     this.context = context;
   }
 
@@ -78,8 +84,58 @@ public final class LoadCoordinator {
     return context.appender().waitForCommit(context.appender().getLastPosition());
   }
 
-  /** Returns a committed position at which the load is not open. */
+  /** See {@link LeaderMethods#HOLD_LOAD}. */
+  public CompletableFuture<Long> holdLoad(LeaderMethods.HoldRequest request) {
+    ClusterState state = context.getState();
+    LoadHold hold = request.hold();
+    if (!state.isLoadOpen(request.loadId())) {
+      return refuseClosedLoad(request.loadId());
+    }
+    if (state.findHold(request.loadId()) == null) {
+      if (state.listHeldLoads().size() >= LoadHold.MAX_COUNT) {
+        throw new StoreException(
+            StoreException.Code.LIMIT_EXCEEDED,
+            "the cluster has the maximum of %d held loads; publish or abort one first"
+                .formatted(LoadHold.MAX_COUNT));
+      }
+      if (hold.baseSnapshot() != 0) {
+        state.checkReadable(hold.baseSnapshot());
+      }
+      keepAliveNanosByLoad.put(request.loadId(), context.loop().getNanoTime());
+      context
+          .appender()
+          .append(
+              new LogRecord.HoldLoad(
+                  request.loadId(), hold, readEpochMillis() + hold.policy().holdMillis()));
+    }
+    return awaitVisibleHold();
+  }
+
+  private CompletableFuture<Long> awaitVisibleHold() {
+    return acknowledgements
+        .waitForVisibility(context.appender().getLastPosition())
+        .thenApply(_ -> LeaderMethods.LOAD_HELD);
+  }
+
+  private long readEpochMillis() {
+    ClusterClock clock = context.appender().getClock();
+    return clock.readTime().orElse(clock.getLastRecordMillis());
+  }
+
+  /** A late request of a loader must not end a hold that its owner has been told of. */
   public CompletableFuture<Long> abortLoad(long loadId) {
+    return context.getState().findHold(loadId) != null ? awaitVisibleHold() : closeLoad(loadId);
+  }
+
+  /** Returns a position at which the load is not open, once every new snapshot includes it. */
+  public CompletableFuture<Long> abortHeldLoad(long loadId) {
+    return closeLoad(loadId)
+        .thenCompose(
+            position -> acknowledgements.waitForVisibility(position).thenApply(_ -> position));
+  }
+
+  /** Returns a committed position at which the load is not open. */
+  private CompletableFuture<Long> closeLoad(long loadId) {
     // A successor may have begun a load beyond this log. Then the record can never commit.
     if (context.getState().isLoadOpen(loadId) || loadId > context.appender().getLastPosition()) {
       context.appender().append(new LogRecord.AbortLoad(loadId));
@@ -89,18 +145,26 @@ public final class LoadCoordinator {
 
   /** Fails with {@code CANCELLED} once the committed log confirms that the load is not open. */
   private <T> CompletableFuture<T> refuseClosedLoad(long loadId) {
-    return abortLoad(loadId)
+    return closeLoad(loadId)
         .thenCompose(
             _ -> CompletableFuture.failedFuture(LeaderContext.createClosedLoadException(loadId)));
   }
 
-  /** Aborts abandoned loads and releases those whose ranges are ready. */
+  /** Aborts abandoned and expired loads, and releases those whose ranges are ready. */
   public void tick() {
     long nowNanos = context.loop().getNanoTime();
     for (OpenLoad load : context.getState().getLoads()) {
       long keepAliveNanos = keepAliveNanosByLoad.computeIfAbsent(load.loadId(), _ -> nowNanos);
-      if (nowNanos - keepAliveNanos > context.settings().loadTimeout().toNanos()) {
-        abortLoad(load.loadId());
+      Duration silence = Duration.ofNanos(nowNanos - keepAliveNanos);
+      LoadHold hold = load.hold();
+      if (hold == null) {
+        if (silence.compareTo(context.settings().loadTimeout()) > 0) {
+          closeLoad(load.loadId());
+        }
+      } else if (readEpochMillis() >= load.expiryEpochMillis()
+          || silence.toMillis() > hold.policy().holdMillis()) {
+        // The second condition ends the hold even if the clock has been set back.
+        abortHeldLoad(load.loadId());
       }
     }
     keepAliveNanosByLoad.keySet().removeIf(loadId -> !context.getState().isLoadOpen(loadId));

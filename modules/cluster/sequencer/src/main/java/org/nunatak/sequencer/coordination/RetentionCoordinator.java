@@ -1,10 +1,13 @@
 package org.nunatak.sequencer.coordination;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
+import org.nunatak.protocol.OpenLoad;
 import org.nunatak.protocol.ProgressReport;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.Span;
@@ -107,6 +110,10 @@ public final class RetentionCoordinator {
             .mapToLong(ClusterJob::heldPosition)
             .min()
             .orElse(ClusterJob.NO_HOLD);
+    for (OpenLoad load : context.getState().listHeldLoads()) {
+      long baseSnapshot = requireNonNull(load.hold()).baseSnapshot();
+      oldestPin = baseSnapshot == 0 ? oldestPin : Math.min(oldestPin, baseSnapshot);
+    }
     for (NodeInfo node : context.getState().getNodes()) {
       if (context.nodes().getSilenceInLeadership(node.getNodeId()).compareTo(PIN_TIMEOUT) < 0) {
         ProgressReport progress = context.nodes().getProgress(node.getNodeId());

@@ -72,10 +72,10 @@ public final class LoadJobs {
       Membership membership) {}
 
   /**
-   * {@code timestamp} is 0 if the failure of another shard, described by {@code problem}, has ended
-   * this one.
+   * {@code timestamp} and {@code heldLoadId} are 0 if the failure of another shard, described by
+   * {@code problem}, has ended this one.
    */
-  record ShardResult(long timestamp, long statementCount, String problem) {}
+  record ShardResult(long timestamp, long heldLoadId, long statementCount, String problem) {}
 
   private record RunningShard(long jobId, BulkLoad load) {}
 
@@ -137,7 +137,8 @@ public final class LoadJobs {
           Lists.transform(
               dispatcher.runStatefulTasks(job, RUN_SHARD, tasks, task -> List.of(task.nodeId())),
               TaskDispatcher.Completion::result);
-      if (results.stream().anyMatch(result -> result.timestamp() == 0)) {
+      if (results.stream()
+          .anyMatch(result -> result.timestamp() == 0 && result.heldLoadId() == 0)) {
         throw new StoreException(
             StoreException.Code.UNAVAILABLE,
             Collections.max(Lists.transform(results, ShardResult::problem)));
@@ -146,7 +147,8 @@ public final class LoadJobs {
           0,
           results.getFirst().timestamp(),
           results.stream().mapToLong(ShardResult::statementCount).sum(),
-          0);
+          0,
+          results.getFirst().heldLoadId());
     } finally {
       synchronized (job) {
         guardsByGroup.remove(groupName);
@@ -246,13 +248,13 @@ public final class LoadJobs {
           OWNER_CHECK_INTERVAL.toMillis(),
           TimeUnit.MILLISECONDS);
       BulkLoad.Result result = load.run();
-      return new ShardResult(result.timestamp(), result.statementCount(), "");
+      return new ShardResult(result.timestamp(), result.heldLoadId(), result.statementCount(), "");
     } catch (StoreException failure) {
       // The failure of the shard that caused this one decides whether the job tries again.
       if (failure.getCode() != StoreException.Code.CANCELLED) {
         throw failure;
       }
-      return new ShardResult(0, 0, String.valueOf(failure.getMessage()));
+      return new ShardResult(0, 0, 0, String.valueOf(failure.getMessage()));
     } catch (IOException | InterruptedException failure) {
       throw new StoreException(
           StoreException.Code.UNAVAILABLE, "the loader has stopped: " + failure);
@@ -274,7 +276,8 @@ public final class LoadJobs {
         task.membership().count() == 1 ? null : task.membership(),
         null,
         PART_BYTE_COUNT,
-        request.message());
+        request.message(),
+        request.policy());
   }
 
   private void abortIfAbandoned(ShardTask task, BulkLoad load) {

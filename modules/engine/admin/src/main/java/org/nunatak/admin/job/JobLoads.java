@@ -9,7 +9,7 @@ import org.nunatak.runtime.StoreException;
 
 /** Ends the load that a job's checkpoint names, whichever node drives it. Methods block. */
 public record JobLoads(Gateway gateway) {
-  /** Once this returns, the job's last load is either published or never will be. */
+  /** Once this returns, the job's last load is published or held, or never will be. */
   public void abortLoad(JobState state) {
     JobCheckpoint checkpoint = state.checkpoint();
     if (checkpoint != null && checkpoint.getLoadId() != 0) {
@@ -27,6 +27,9 @@ public record JobLoads(Gateway gateway) {
         checkpoint.keepsOutcome()
             ? readKeptOutcome(checkpoint.loadId())
             : findLoggedOutcome(checkpoint.loadId());
+    if (position == LeaderMethods.LOAD_HELD) {
+      return Optional.of(new JobResult(0, 0, checkpoint.statementCount(), 0, checkpoint.loadId()));
+    }
     return position == 0
         ? Optional.empty()
         : Optional.of(
@@ -39,7 +42,7 @@ public record JobLoads(Gateway gateway) {
                 0));
   }
 
-  /** Returns a position at which the load is not open. */
+  /** See {@link LeaderMethods#ABORT_LOAD}. */
   private long closeLoad(long loadId) {
     return Futures.await(
         gateway.getLeaderClient().call(LeaderMethods.ABORT_LOAD, loadId, AdminReads.READ_TIMEOUT));
@@ -48,7 +51,11 @@ public record JobLoads(Gateway gateway) {
   /** Like {@link #findLoggedOutcome}, also after the log has released the load. */
   private long readKeptOutcome(long loadId) {
     JobTable table = new JobTable(gateway);
-    table.awaitPosition(closeLoad(loadId));
+    long closedPosition = closeLoad(loadId);
+    if (closedPosition == LeaderMethods.LOAD_HELD) {
+      return closedPosition;
+    }
+    table.awaitPosition(closedPosition);
     long position =
         table.listJobs().stream()
             .filter(job -> job.loadId() == loadId)

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.GraphSelection;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
+import org.nunatak.protocol.LoadPolicy;
 import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 
@@ -70,7 +71,8 @@ public sealed interface JobRequest {
       @Nullable String baseIri,
       boolean replacesGraph,
       boolean replacesNamedGraphs,
-      String message)
+      String message,
+      LoadPolicy policy)
       implements JobRequest {
     public Load {
       RdfSource.checkAbsolute("graph", graphIri);

@@ -10,4 +10,7 @@ public sealed interface AbortOutcome {
 
   /** The commit had been requested, and no node has said in time whether it succeeded. */
   record Unknown() implements AbortOutcome {}
+
+  /** The load is held, and only its owner can abort it. */
+  record Held(long loadId) implements AbortOutcome {}
 }

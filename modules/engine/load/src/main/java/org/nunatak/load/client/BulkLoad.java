@@ -3,11 +3,12 @@ package org.nunatak.load.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.change.ChangeReport;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.NodeMemory;
 
@@ -18,17 +19,20 @@ public final class BulkLoad implements AutoCloseable {
    *
    * @param statementCount includes duplicates
    * @param earlierStatementCount the statements that the replaced graphs had
-   * @param retractedCount what the whole commit has retracted, if it replaced a graph and a node
-   *     could tell
+   * @param timestamp 0 if the load is held
+   * @param heldLoadId 0 unless the load is held
+   * @param changes those of the whole commit, if it has replaced a graph that may have had
+   *     statements, and a node could tell
    */
   public record Result(
       long timestamp,
+      long heldLoadId,
       long statementCount,
       long invalidLineCount,
       int documentCount,
       int replacedGraphCount,
       long earlierStatementCount,
-      OptionalLong retractedCount) {}
+      @Nullable ChangeReport changes) {}
 
   private final LoadConnection endpoint;
   private final List<InputDocument> documents;
@@ -137,8 +141,8 @@ public final class BulkLoad implements AutoCloseable {
   }
 
   /**
-   * Returns once the load is durable and visible. After a failure other than {@code TIMEOUT},
-   * nothing is.
+   * Returns once the load is durable and visible, or held. After a failure other than {@code
+   * TIMEOUT}, nothing is.
    */
   public Result run() throws InterruptedException {
     try {
@@ -149,6 +153,11 @@ public final class BulkLoad implements AutoCloseable {
       }
     }
     return attempt.run();
+  }
+
+  /** Returns the changes of the load's commit, or null if no node can tell. */
+  public @Nullable ChangeReport countChanges(Result result) {
+    return result.changes() != null ? result.changes() : attempt.countChanges(result.timestamp());
   }
 
   /** Returns whether the load can be repeated. */

@@ -19,6 +19,8 @@ import org.nunatak.load.protocol.LoadMethods.Samples;
 import org.nunatak.load.protocol.LoadMethods.StagedData;
 import org.nunatak.load.protocol.LoadMethods.StagingDecision;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LoadPolicy;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
 
@@ -42,6 +44,7 @@ final class GroupMember implements AutoCloseable {
 
   private final Membership membership;
   private final String message;
+  private final LoadPolicy policy;
   private final long processId = ThreadLocalRandom.current().nextLong();
   private int sequenceNumber;
   private boolean hasSeenAllMembers;
@@ -66,11 +69,13 @@ final class GroupMember implements AutoCloseable {
       List<LoadConnection> nodes,
       Membership membership,
       String message,
+      LoadPolicy policy,
       Consumer<StoreException> failureListener) {
     this.nodes = nodes;
     this.failureListener = failureListener;
     this.membership = membership;
     this.message = message;
+    this.policy = policy;
     reportState();
   }
 
@@ -128,7 +133,7 @@ final class GroupMember implements AutoCloseable {
     reportState();
   }
 
-  /** Waits until all members have staged their input, and returns the commit timestamp. */
+  /** Waits until all members have staged their input, and returns {@link GroupState#timestamp}. */
   long awaitCommit(List<StagedData> newStagedData) {
     synchronized (this) {
       stagedData = newStagedData;
@@ -147,7 +152,10 @@ final class GroupMember implements AutoCloseable {
     }
     awaitCompletion(timestamp, REQUEST_TIMEOUT);
     return switch (timestamp.state()) {
-      case SUCCESS -> new AbortOutcome.Committed(timestamp.resultNow());
+      case SUCCESS ->
+          timestamp.resultNow() == LeaderMethods.LOAD_HELD
+              ? new AbortOutcome.Held(getLoadId())
+              : new AbortOutcome.Committed(timestamp.resultNow());
       case FAILED ->
           mayCommit
                   && StoreException.from(timestamp.exceptionNow()).getCode()
@@ -184,7 +192,8 @@ final class GroupMember implements AutoCloseable {
             abortReason == null ? stagedData : null,
             abortReason,
             runSets,
-            message);
+            message,
+            policy.equals(LoadPolicy.DEFAULT) ? null : policy);
     reporter =
         Thread.ofPlatform().name("load-group").daemon().start(() -> reportUntilReplaced(newState));
   }

@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -25,6 +24,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.change.ChangeReport;
 import org.nunatak.load.client.BulkLoad.Result;
 import org.nunatak.load.client.LoadProgress.Phase;
 import org.nunatak.load.protocol.LoadMethods;
@@ -46,6 +46,7 @@ import org.nunatak.load.protocol.LoadMethods.StagingDecision;
 import org.nunatak.load.protocol.LoadMethods.TimelineState;
 import org.nunatak.load.service.ReplacementGuard;
 import org.nunatak.protocol.Futures;
+import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -171,6 +172,7 @@ final class LoadAttempt implements AutoCloseable {
             Objects.requireNonNullElseGet(
                 options.membership(), () -> new Membership(UUID.randomUUID().toString(), 0, 1)),
             options.message(),
+            options.policy(),
             sessions::cancel);
   }
 
@@ -192,28 +194,30 @@ final class LoadAttempt implements AutoCloseable {
     }
     phase = Phase.COMMITTING;
     long timestamp = group.awaitCommit(stagedData);
+    boolean isHeld = timestamp == LeaderMethods.LOAD_HELD;
+    boolean mayRetract =
+        replacedGraphCount > 0 && (earlierStatementCount > 0 || options.getLoaderCount() > 1);
     return new Result(
-        timestamp,
+        isHeld ? 0 : timestamp,
+        isHeld ? group.getLoadId() : 0,
         totals.getQuadCount(),
         totals.getInvalidLineCount(),
         documents.size(),
         replacedGraphCount,
         earlierStatementCount,
-        replacedGraphCount == 0 ? OptionalLong.empty() : countRetractions(timestamp));
+        mayRetract && !isHeld ? countChanges(timestamp) : null);
   }
 
-  private OptionalLong countRetractions(long timestamp) {
-    if (earlierStatementCount == 0 && options.getLoaderCount() == 1) {
-      return OptionalLong.of(0);
-    }
+  /** Returns null if no node can tell. */
+  @Nullable ChangeReport countChanges(long timestamp) {
     for (LoadConnection node : Iterables.limit(preferredNodes, COUNT_ATTEMPT_LIMIT)) {
       try {
-        return OptionalLong.of(node.call(LoadMethods.COUNT_RETRACTIONS, timestamp, COUNT_TIMEOUT));
+        return node.call(LoadMethods.COUNT_CHANGES, timestamp, COUNT_TIMEOUT);
       } catch (StoreException _) {
         // The load is committed, so the lack of a count must not fail it.
       }
     }
-    return OptionalLong.empty();
+    return null;
   }
 
   /** Aborts the load from another thread, unless it is committed. */

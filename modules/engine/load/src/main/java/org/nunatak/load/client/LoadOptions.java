@@ -8,6 +8,7 @@ import org.nunatak.load.parse.JsonLdContext;
 import org.nunatak.load.parse.RdfFormat;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.protocol.LoadPolicy;
 
 /**
  * The settings of one loader.
@@ -35,7 +36,8 @@ public record LoadOptions(
     @Nullable Membership membership,
     @Nullable Path spoolDirectory,
     int partByteCount,
-    String message) {
+    String message,
+    LoadPolicy policy) {
   public static final int DEFAULT_PART_BYTE_COUNT = 4 << 20;
 
   public LoadOptions {
@@ -66,7 +68,24 @@ public record LoadOptions(
         membership,
         spoolDirectory,
         partByteCount,
-        "");
+        "",
+        LoadPolicy.DEFAULT);
+  }
+
+  public LoadOptions withPolicy(LoadPolicy newPolicy) {
+    return new LoadOptions(
+        format,
+        graphIri,
+        baseIri,
+        contexts,
+        replacesGraph,
+        replacesNamedGraphs,
+        invalidLineOutput,
+        membership,
+        spoolDirectory,
+        partByteCount,
+        message,
+        newPolicy);
   }
 
   boolean isReplacement() {

@@ -1,9 +1,13 @@
 package org.nunatak.load.protocol;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.change.ChangeReport;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.protocol.KeySample;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LoadPolicy;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Since;
@@ -88,8 +92,8 @@ public final class LoadMethods {
       RpcMethod.of("timeline", Empty.class, TimelineState.class);
 
   /** Takes the timestamp of a commit. */
-  public static final RpcMethod<Long, Long> COUNT_RETRACTIONS =
-      RpcMethod.of("count", Long.class, Long.class);
+  public static final RpcMethod<Long, ChangeReport> COUNT_CHANGES =
+      RpcMethod.of("changes", Long.class, ChangeReport.class);
 
   public static final RpcMethod<Long, Samples> SORT_SESSION =
       RpcMethod.of("sort", Long.class, Samples.class);
@@ -279,6 +283,7 @@ public final class LoadMethods {
    * @param runSets present while the loader waits for a {@link StagingDecision}; they hold its
    *     whole input
    * @param message the commit gets that of the first shard that has one
+   * @param policy null for the default
    */
   public record MemberState(
       Membership membership,
@@ -291,7 +296,12 @@ public final class LoadMethods {
       @Nullable List<StagedData> stagedData,
       @Nullable String failure,
       @Since(6) @Nullable List<RunSetAddress> runSets,
-      @Since(6) String message) {}
+      @Since(6) String message,
+      @Since(6) @Nullable LoadPolicy policy) {
+    public LoadPolicy getPolicy() {
+      return Objects.requireNonNullElse(policy, LoadPolicy.DEFAULT);
+    }
+  }
 
   /**
    * The progress of a group.
@@ -302,7 +312,8 @@ public final class LoadMethods {
    *     nodes, since two could give the same one to different nodes of their inputs
    * @param load present once its ranges are prepared for staging. The outcome says nothing about
    *     any other load
-   * @param timestamp the commit timestamp, or 0 until the load is published
+   * @param timestamp the commit timestamp, {@link LeaderMethods#LOAD_HELD}, or 0 until the load is
+   *     published or held
    * @param decision only in the response to a report with {@code runSets}
    */
   public record GroupState(

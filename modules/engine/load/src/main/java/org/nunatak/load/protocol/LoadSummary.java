@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.nunatak.load.protocol.LoadMethods.InputSummary;
 import org.nunatak.runtime.AuditLog;
+import org.slf4j.spi.LoggingEventBuilder;
 
 /**
  * What the audit log says about a load, or the share of one session in that.
@@ -50,8 +51,15 @@ public record LoadSummary(
   }
 
   public void logCommit(String event, String user, long timestamp) {
-    AuditLog.startEvent(event, user)
-        .addKeyValue("snapshot", timestamp)
+    logEvent(AuditLog.startEvent(event, user).addKeyValue("snapshot", timestamp));
+  }
+
+  public void logHold(String user, long loadId) {
+    logEvent(AuditLog.startEvent("load-hold", user).addKeyValue("load", loadId));
+  }
+
+  private void logEvent(LoggingEventBuilder event) {
+    event
         .addKeyValue("statements", statementCount)
         .addKeyValue("skipped_lines", invalidLineCount)
         .addKeyValue(

@@ -144,7 +144,8 @@ record LoadEnvelopes(LoadUser user, LoadCipher cipher, Supplier<Timeline> timeli
                 .toList(),
         state.failure(),
         state.runSets(),
-        state.message());
+        state.message(),
+        state.policy());
   }
 
   /** With keys of its own choice, a user could choose where ranges are split. */

@@ -2,6 +2,7 @@ package org.nunatak.load.service;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,10 @@ import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.KeySampler;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.LeaderMethods;
+import org.nunatak.protocol.LoadPolicy;
 import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.RetractionLimit;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.shacl.ShapeService;
@@ -53,6 +58,7 @@ final class LoadGroup {
 
   private final BulkCommits commits;
   private final TimelineService timelines;
+  private final IntSupplier clusterVersion;
   private final SnapshotPins baseSnapshots;
   private final GroupShuffle shuffle;
   private final Duration memberTimeout;
@@ -104,6 +110,7 @@ final class LoadGroup {
     shapes = writers.getShapes();
     Gateway gateway = writers.getGateway();
     timelines = gateway.getTimelines();
+    clusterVersion = gateway.getTransport().getClusterVersion()::getActiveVersion;
     commits = gateway.getBulkCommits();
     baseSnapshots = new SnapshotPins(gateway);
     shuffle = new GroupShuffle(gateway, memberCount, this::endPolls);
@@ -116,8 +123,14 @@ final class LoadGroup {
   }
 
   /** {@code readableGraphs} limit the validation report, if this call starts the publication. */
-  synchronized GroupState synchronize(MemberState state, GraphScope readableGraphs) {
+  synchronized GroupState synchronize(
+      MemberState state, String memberUser, GraphScope readableGraphs) {
     checkNotReleased();
+    if (state.getPolicy().isHeld() && !memberUser.equals(user)) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "a held load has one owner, but its loaders have different users");
+    }
     Membership membership = state.membership();
     checkMembership(membership);
     boolean hadBaseSnapshot = getBaseSnapshot() != 0;
@@ -288,7 +301,8 @@ final class LoadGroup {
               state.stagedData(),
               null,
               state.runSets(),
-              state.message()));
+              state.message(),
+              state.policy()));
     }
     if (state.samples() != null && sampledMembers.add(shard)) {
       sampler.addSamples(state.samples().samples());
@@ -298,7 +312,10 @@ final class LoadGroup {
   private void advance(MemberState state, GraphScope readableGraphs) {
     String problem = findProblem(state);
     List<InputSummary> inputs = getInputs();
-    String refusal = inputs.size() == memberCount ? ReplacementGuard.findRefusal(inputs) : null;
+    String refusal =
+        combinePolicies() == null
+            ? "the loaders differ in --hold, --dry-run, --assert or --max-retracted"
+            : inputs.size() == memberCount ? ReplacementGuard.findRefusal(inputs) : null;
     StoreException shuffleRefusal = shuffle.getRefusal();
     if (problem != null) {
       startAbort(new StoreException(StoreException.Code.CANCELLED, problem));
@@ -377,7 +394,10 @@ final class LoadGroup {
     shuffle.cancelShuffle();
     refuseConfirmations();
     baseSnapshots.releaseSnapshots();
-    if (error == null) {
+    if (error == null && requireNonNull(commitTimestamp) == LeaderMethods.LOAD_HELD) {
+      timestamp = LeaderMethods.LOAD_HELD;
+      summarizeLoad().logHold(user, requireNonNull(load).loadId());
+    } else if (error == null) {
       timestamp = timelines.toTimestamp(requireNonNull(commitTimestamp));
       logPublication();
     } else {
@@ -391,7 +411,7 @@ final class LoadGroup {
   }
 
   /** Sessions have summaries from cluster version 5 on. Without all of them, the claims remain. */
-  private void logPublication() {
+  private LoadSummary summarizeLoad() {
     List<StagedSegments> sessions =
         publishedSessions == null ? listStagedSessions() : publishedSessions;
     Stream<LoadSummary> summaries =
@@ -399,9 +419,13 @@ final class LoadGroup {
                 && sessions.stream().allMatch(session -> session.summary() != null)
             ? sessions.stream().map(session -> requireNonNull(session.summary()))
             : getInputs().stream().map(LoadSummary::describeClaim);
+    return summaries.reduce(LoadSummary.EMPTY, LoadSummary::addSummary);
+  }
+
+  private void logPublication() {
     // A group that never submitted the load has only looked up the commit of another group.
     String event = authorization != null && authorization.wasRequested() ? "load" : "load-outcome";
-    summaries.reduce(LoadSummary.EMPTY, LoadSummary::addSummary).logCommit(event, user, timestamp);
+    summarizeLoad().logCommit(event, user, timestamp);
   }
 
   /** Returns each session with segments once, however often the reports repeat it. */
@@ -488,6 +512,9 @@ final class LoadGroup {
             .filter(combined -> combined.scope().length > 0)
             .orElse(null);
     publishedSessions = stagedData;
+    if (clusterVersion.getAsInt() >= 6) {
+      commit.setPolicy(requireNonNull(combinePolicies()));
+    }
     authorization =
         new ReportAuthorization(memberCount, readableGraphs.allowsStorageOrder(), this::endPolls);
     publication =
@@ -505,6 +532,29 @@ final class LoadGroup {
                 .withMessage(findMessage()),
             readableGraphs,
             VALIDATION_TIMEOUT);
+  }
+
+  /** Returns null if the loaders disagree. One of them may set the limit for all. */
+  private @Nullable LoadPolicy combinePolicies() {
+    List<LoadPolicy> policies =
+        statesByShard.values().stream().map(MemberState::getPolicy).toList();
+    List<RetractionLimit> limits =
+        policies.stream()
+            .map(LoadPolicy::retractionLimit)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    List<LoadPolicy> combined =
+        policies.stream()
+            .map(policy ->
+                new LoadPolicy(
+                    Iterables.getFirst(limits, null),
+                    policy.holdMillis(),
+                    policy.isDryRun(),
+                    policy.assertions()))
+            .distinct()
+            .toList();
+    return limits.size() <= 1 && combined.size() == 1 ? combined.getFirst() : null;
   }
 
   private String findMessage() {

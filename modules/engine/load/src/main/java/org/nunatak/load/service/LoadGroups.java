@@ -78,6 +78,7 @@ final class LoadGroups implements AutoCloseable {
   GroupState synchronize(MemberState state, LoadUser user) {
     Attribution.checkMessage(
         state.message(), gateway.getTransport().getClusterVersion().getActiveVersion());
+    state.getPolicy().checkSupported(gateway.getTransport().getClusterVersion().getActiveVersion());
     if (state.load() != null) {
       signer.checkLoad(state.load(), user);
     }
@@ -124,7 +125,7 @@ final class LoadGroups implements AutoCloseable {
                   report.user(),
                   loadId -> signer.signLoad(loadId, report.user(), report.writableGraphs()));
             })
-        .synchronize(report.state(), report.readableGraphs());
+        .synchronize(report.state(), report.user(), report.readableGraphs());
   }
 
   private boolean mayHostGroup(int memberCount) {

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.apache.jena.graph.NodeFactory;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphAccess;
+import org.nunatak.gateway.change.ChangeReport;
 import org.nunatak.load.parse.RdfSource;
 import org.nunatak.load.protocol.InternalLoadMethods;
 import org.nunatak.load.protocol.LoadMethods;
@@ -37,7 +38,6 @@ import org.nunatak.load.shuffle.ShuffleServer;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.ReplicaDiskSpace;
-import org.nunatak.load.write.RetractionCounter;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NodeInfo;
@@ -51,6 +51,7 @@ import org.nunatak.term.TermBatch;
 /** Serves the {@link LoadMethods} on one node. Thread-safe. */
 public final class LoadService implements AutoCloseable {
   private static final int MAX_SESSION_COUNT = 256;
+  private static final Duration COUNT_TIMEOUT = Duration.ofMinutes(1);
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
 
   /** A node counts as cut off after this fraction of the timeout without contact to the cluster. */
@@ -80,7 +81,7 @@ public final class LoadService implements AutoCloseable {
   private final BooleanSupplier isNodeReady;
 
   private final ScanServer scanServer;
-  private final RetractionCounter retractionCounter;
+
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("load-timer").daemon().factory());
@@ -110,7 +111,7 @@ public final class LoadService implements AutoCloseable {
 
     this.timeout = timeout;
     gateway = writers.getGateway();
-    retractionCounter = new RetractionCounter(gateway);
+
     shuffleServer = new ShuffleServer(writers);
     scanServer = new ScanServer(writers, graphScanner, shuffleServer);
     groups = new LoadGroups(writers, timeout, this::isPartitioned, signer);
@@ -201,7 +202,7 @@ public final class LoadService implements AutoCloseable {
                 writers.sumRunBytes(), writers.getScratchDirectory().getUsableBytes()));
     bind(LoadMethods.GET_SNAPSHOT, (_, _, _) -> requestTimestamp());
     bind(LoadMethods.GET_TIMELINE, (_, _, user) -> requestTimeline(user));
-    bind(LoadMethods.COUNT_RETRACTIONS, (timestamp, _, user) -> countRetractions(timestamp, user));
+    bind(LoadMethods.COUNT_CHANGES, (timestamp, _, user) -> countChanges(timestamp, user));
     bind(
         LoadMethods.SORT_SESSION,
         (sessionId, _, user) ->
@@ -248,14 +249,16 @@ public final class LoadService implements AutoCloseable {
     return Empty.INSTANCE;
   }
 
-  private long countRetractions(long timestamp, LoadUser user) {
+  private ChangeReport countChanges(long timestamp, LoadUser user) {
     long position = gateway.getTimelines().getTimeline().toPosition(timestamp);
     if (!user.access().readable().includesAll() && !isCommittedBy(position, user)) {
       throw new StoreException(
           StoreException.Code.FORBIDDEN,
           "user %s has no commit at timestamp %d".formatted(user.name(), timestamp));
     }
-    return retractionCounter.countRetractions(position);
+    return ChangeReport.describeCounts(
+        Futures.await(gateway.getChangeCounter().countCommit(position, COUNT_TIMEOUT)),
+        gateway.getDictionary());
   }
 
   private boolean isCommittedBy(long position, LoadUser user) {
@@ -472,7 +475,7 @@ public final class LoadService implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
-    retractionCounter.close();
+
     scanServer.close();
     shuffleServer.close();
     groups.close();

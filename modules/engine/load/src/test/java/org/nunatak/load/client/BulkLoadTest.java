@@ -133,7 +133,8 @@ class BulkLoadTest {
     loadText(createOptions(false, null, null), document);
     List<String> original = cluster.readGraph(0, GRAPH);
 
-    assertThat(loadText(createOptions(true, null, null), document).retractedCount()).hasValue(0);
+    assertThat(loadText(createOptions(true, null, null), document).changes().retracted())
+        .isEqualTo(0);
     assertGraphEquals(0, original);
     assertThat(warnings).isEmpty();
 
@@ -373,11 +374,12 @@ class BulkLoadTest {
     BulkLoad.Result result =
         loadText(createOptions(true, null, null), toDocument(createStatements(39_000, 41_000)));
     assertThat(result.earlierStatementCount()).isEqualTo(40_000);
-    assertThat(result.retractedCount()).hasValue(39_000);
+    assertThat(result.changes().retracted()).isEqualTo(39_000);
     assertThat(
             loadText(createOptions(true, null, null), toDocument(createStatements(39_000, 41_000)))
-                .retractedCount())
-        .hasValue(0);
+                .changes()
+                .retracted())
+        .isEqualTo(0);
     assertGraphEquals(1, createStatements(39_000, 41_000));
     assertThatThrownBy(() -> loadText(createOptions(true, null, null), ""))
         .hasMessageContaining("no statements");
@@ -399,7 +401,7 @@ class BulkLoadTest {
     loadText(options, createQuads.apply(1) + "<u:s> <u:p> <u:o> <u:other> .\n<u:s> <u:p> <u:o> .");
     BulkLoad.Result result = loadText(options, createQuads.apply(2) + "<u:s> <u:p> <u:added> .");
     assertThat(result.replacedGraphCount()).isEqualTo(5000);
-    assertThat(result.retractedCount()).hasValue(5000);
+    assertThat(result.changes().retracted()).isEqualTo(5000);
     assertThat(cluster.readGraph(1, "u:g4999")).containsExactly("<u:s> <u:p> <u:v2>");
     assertThat(cluster.readGraph(1, "u:other")).hasSize(1);
     assertThatThrownBy(() -> loadText(options, "<u:s> <u:p> <u:o> ."))

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.Membership;
+import org.nunatak.protocol.LoadPolicy;
 
 @Timeout(60)
 final class GroupMemberTest {
@@ -20,7 +21,8 @@ final class GroupMemberTest {
   void aLateResponseDoesNotReviveAClosedMember() throws InterruptedException {
     HeldConnection connection = new HeldConnection();
     GroupMember member =
-        new GroupMember(List.of(connection), new Membership("night", 1, 2), "", _ -> {});
+        new GroupMember(
+            List.of(connection), new Membership("night", 1, 2), "", LoadPolicy.DEFAULT, _ -> {});
     CompletableFuture<GroupState> response = connection.responses.take();
 
     member.close();

@@ -89,7 +89,7 @@ class LargeReplacementTest {
   private void replaceGraph(int readerIndex) throws Exception {
     BulkLoad.Result result = runLoad(CHANGED_COUNT, /* replacesGraph= */ true);
     assertThat(result.earlierStatementCount()).isEqualTo(STATEMENT_COUNT + blankStatements.size());
-    assertThat(result.retractedCount()).hasValue(CHANGED_COUNT);
+    assertThat(result.changes().retracted()).isEqualTo(CHANGED_COUNT);
     Set<String> expected = new HashSet<>(blankStatements);
     expected.addAll(createStatements(CHANGED_COUNT));
     assertThat(

@@ -41,6 +41,7 @@ import org.nunatak.load.protocol.LoadMethods;
 import org.nunatak.load.protocol.LoadMethods.GroupState;
 import org.nunatak.load.protocol.LoadMethods.Membership;
 import org.nunatak.load.write.BulkWriter;
+import org.nunatak.protocol.LoadPolicy;
 import org.nunatak.runtime.StoreException;
 
 /** Loaders commit together and report the true outcome, whichever node fails, and whenever. */
@@ -462,6 +463,7 @@ class LoadFaultTest {
             List.of(cluster.connect(getFollowerIndex(1))),
             new Membership("night", 1, 2),
             "",
+            LoadPolicy.DEFAULT,
             _ -> {});
     allJoined.await();
     dying.close();
@@ -493,7 +495,7 @@ class LoadFaultTest {
             1, new Membership("night", 1, 2), true, openText("<u:s> <u:p> <u:new> <u:g1> .")));
 
     for (Future<BulkLoad.Result> result : results) {
-      assertThat(result.get().retractedCount()).hasValue(3);
+      assertThat(result.get().changes().retracted()).isEqualTo(3);
     }
     assertThat(cluster.readGraph(2, "u:g1")).containsExactly("<u:s> <u:p> <u:new>");
   }

@@ -133,7 +133,18 @@ class LoadMessageTest {
   private static GroupLoad beginLoad(String user, String name) throws IOException {
     MemberState state =
         new MemberState(
-            new Membership(name, 0, 1), 1, 1, false, null, NO_SAMPLES, null, null, null, null, "");
+            new Membership(name, 0, 1),
+            1,
+            1,
+            false,
+            null,
+            NO_SAMPLES,
+            null,
+            null,
+            null,
+            null,
+            "",
+            null);
     while (true) {
       GroupState group = call(user, LoadMethods.SYNCHRONIZE, state);
       assertThat(group.failure()).isNull();
@@ -157,7 +168,8 @@ class LoadMessageTest {
             List.of(data),
             null,
             null,
-            "");
+            "",
+            null);
     while (true) {
       GroupState group = call(user, LoadMethods.SYNCHRONIZE, state);
       if (group.timestamp() != 0 || group.failure() != null) {

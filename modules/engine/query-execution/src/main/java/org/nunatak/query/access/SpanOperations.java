@@ -2,6 +2,7 @@ package org.nunatak.query.access;
 
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.dictionary.TermAttachments;
 import org.nunatak.gateway.read.RangeReader;
@@ -25,6 +26,7 @@ public final class SpanOperations {
   final RangeReader.Operation<Request, Estimates> estimate;
   final RangeReader.Operation<Request, Samples> sample;
   final RangeReader.Operation<Long, long[]> countObjects;
+  private final LongFunction<SpanOperations> previewFactory;
 
   /** Registers the handlers. Bulk reads run on {@code bulkExecutor}. */
   public SpanOperations(Gateway gateway, Executor bulkExecutor) {
@@ -59,6 +61,56 @@ public final class SpanOperations {
         reader.registerShortRead(
             RpcMethod.of("query.countObjects", Long.class, long[].class),
             SpanHandlers::estimateObjectCounts);
+
+    PreviewReads previews = new PreviewReads(gateway, bulkExecutor);
+    var previewRead =
+        previews.addMethod(
+            new RpcMethod<>("read", PageCodecs.REQUEST, PageCodecs.PAGES, true), this::readPages);
+    var previewEstimate =
+        previews.addMethod(
+            new RpcMethod<>("estimate", PageCodecs.REQUEST, Codecs.of(Estimates.class), true),
+            SpanHandlers::estimateRowCounts);
+    var previewSample =
+        previews.addMethod(
+            new RpcMethod<>("sample", PageCodecs.REQUEST, Codecs.of(Samples.class), true),
+            SpanHandlers::sampleKeys);
+    var previewCount =
+        previews.addMethod(
+            RpcMethod.ofBulk("countObjects", Long.class, long[].class),
+            SpanHandlers::estimateObjectCounts);
+    previewFactory =
+        loadId ->
+            new SpanOperations(
+                this,
+                previewRead.apply(loadId),
+                previewEstimate.apply(loadId),
+                previewSample.apply(loadId),
+                previewCount.apply(loadId));
+  }
+
+  private SpanOperations(
+      SpanOperations original,
+      RangeReader.Operation<Request, Pages> read,
+      RangeReader.Operation<Request, Estimates> estimate,
+      RangeReader.Operation<Request, Samples> sample,
+      RangeReader.Operation<Long, long[]> countObjects) {
+    termAttachments = original.termAttachments;
+    pathHints = original.pathHints;
+    taskRouter = original.taskRouter;
+    termFetcher = original.termFetcher;
+    previewFactory = original.previewFactory;
+    shortRead = read;
+    bulkRead = read;
+    this.estimate = estimate;
+    this.sample = sample;
+    this.countObjects = countObjects;
+  }
+
+  /**
+   * Returns operations that read pages as if a held load were published. Their fetch trees do not.
+   */
+  SpanOperations selectPreview(long loadId) {
+    return previewFactory.apply(loadId);
   }
 
   private Pages readPages(LocalRead read, List<Span> spans, Request request) {

@@ -96,6 +96,15 @@ public final class QueryShape {
     return new QueryShape(this, engine.addInference(plan, schema));
   }
 
+  /** See {@link QueryEngine#preparePreview}. */
+  public QueryShape preparePreview(QueryEngine engine) {
+    return new QueryShape(this, engine.preparePreview(plan));
+  }
+
+  public boolean hasSolution(Evaluation evaluation) {
+    return evaluation.hasSolution(plan);
+  }
+
   /** See {@link PreparedQuery#estimateSizeBytes}. */
   public long estimateSizeBytes() {
     return plan.estimateSizeBytes();

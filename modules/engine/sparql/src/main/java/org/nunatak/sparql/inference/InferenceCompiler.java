@@ -145,6 +145,19 @@ public final class InferenceCompiler {
     }
   }
 
+  /**
+   * Like {@link #compileShape}, with a schema that no cache holds. {@code memory} accounts for the
+   * result.
+   */
+  public QueryShape compilePreview(
+      QueryShape shape, Snapshot preview, RequestOptions options, MemoryAccount memory) {
+    SchemaReader reader = new SchemaReader(runner.createEvaluation(preview, options), memory);
+    Schema schema = schemas.readSchema(reader, preview.getTimestamp(), options.deadline());
+    return CompilationDeadline.runTask(
+        options.deadline(),
+        () -> shape.addInference(createSource(schema, reader, memory), runner.getEngine()));
+  }
+
   private static MemoryAccount openAccount(RequestOptions options) {
     return options.deadline().getMemory().openChild("its schema");
   }

@@ -56,6 +56,13 @@ final class SchemaCache {
     return new Lookup(graphs, timestamp, deadline);
   }
 
+  Schema readSchema(SchemaReader reader, long timestamp, Deadline deadline) {
+    return new Schema(
+        readCount.incrementAndGet(),
+        reader,
+        terms -> Futures.await(gateway.getTermResolver().findIds(terms, timestamp), deadline));
+  }
+
   /** The search of one request. */
   final class Lookup {
     private final GraphScope graphs;
@@ -109,12 +116,7 @@ final class SchemaCache {
       if (candidate != null && awaitConfirmation()) {
         return candidate;
       }
-      Schema schema =
-          new Schema(
-              readCount.incrementAndGet(),
-              reader,
-              terms ->
-                  Futures.await(gateway.getTermResolver().findIds(terms, timestamp), deadline));
+      Schema schema = readSchema(reader, timestamp, deadline);
       versions.putValue(
           new Key(graphs, isNewest() ? NEWEST_TIMESTAMP : timestamp),
           new Version(schema, timestamp));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.memtable.MemtableReference;
@@ -36,9 +37,16 @@ final class IntervalStatistics {
   private final List<RunPart> runParts = new ArrayList<>();
   private long memtableRowCount;
 
-  IntervalStatistics(SegmentIndex index, List<MemtableReference> memtables, KeyInterval interval) {
+  IntervalStatistics(
+      SegmentIndex index,
+      @Nullable SegmentIndex loadIndex,
+      List<MemtableReference> memtables,
+      KeyInterval interval) {
     KeyRange range = KeyRange.of(interval);
     slices = index.clipSlices(range);
+    if (loadIndex != null) {
+      slices.addAll(loadIndex.clipSlices(range));
+    }
     for (MemtableReference memtable : memtables) {
       if (memtable.mayContainPrefix(range.prefixHash)) {
         for (int runIndex = 0; runIndex < memtable.getRunCount(); runIndex++) {

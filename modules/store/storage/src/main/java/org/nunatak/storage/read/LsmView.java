@@ -13,6 +13,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -36,6 +37,9 @@ public final class LsmView implements StoreView {
   private final List<List<MemtableReference>> memtablesByOrder;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
+  /** Present in a preview, which owns nothing else. */
+  private final @Nullable SealedRows loadRows;
+
   /** Takes over one reference to the index set of {@code state}. */
   public LsmView(StoreState state, MemtableSpiller spiller) {
     this.spiller = spiller;
@@ -47,12 +51,28 @@ public final class LsmView implements StoreView {
       memtables.addAll(memtablesByOrder.getLast());
     }
     registration = spiller.registerView(memtables);
+    loadRows = null;
+  }
+
+  private LsmView(LsmView base, SealedRows loadRows) {
+    this.loadRows = loadRows;
+    indexes = base.indexes;
+    spiller = base.spiller;
+    registration = base.registration;
+    memtablesByOrder = base.memtablesByOrder;
+  }
+
+  @Override
+  public StoreView openPreview(SealedRows rows) {
+    return new LsmView(this, rows);
   }
 
   @Override
   public StatementCursor openCursor(IndexOrder order, long snapshot) {
     checkExact(snapshot);
-    return new SnapshotCursor(createSelector(order, VersionFilter.forSnapshot(snapshot)));
+    StatementCursor cursor =
+        new SnapshotCursor(createSelector(order, VersionFilter.forSnapshot(snapshot)));
+    return loadRows == null ? cursor : new PreviewCursor(cursor, loadRows.getIndex(order));
   }
 
   @Override
@@ -295,7 +315,12 @@ public final class LsmView implements StoreView {
 
   @Override
   public void close() {
-    if (isClosed.compareAndSet(false, true)) {
+    if (!isClosed.compareAndSet(false, true)) {
+      return;
+    }
+    if (loadRows != null) {
+      loadRows.close();
+    } else {
       spiller.unregisterView(registration);
       indexes.release();
     }
@@ -307,7 +332,11 @@ public final class LsmView implements StoreView {
   }
 
   private IntervalStatistics createStatistics(IndexOrder order, KeyInterval interval) {
-    return new IntervalStatistics(getIndex(order), memtablesByOrder.get(order.ordinal()), interval);
+    return new IntervalStatistics(
+        getIndex(order),
+        loadRows == null ? null : loadRows.getIndex(order),
+        memtablesByOrder.get(order.ordinal()),
+        interval);
   }
 
   public SegmentIndex getIndex(IndexOrder order) {

@@ -27,6 +27,12 @@ public interface StoreView extends AutoCloseable {
 
   StoredTermReader openTermReader();
 
+  /**
+   * Returns a view whose cursors and estimates include {@code rows}, and that closes them. It must
+   * be closed before this view.
+   */
+  StoreView openPreview(SealedRows rows);
+
   /** Returns the timestamp of the newest version of {@code key} up to {@code snapshot}, or 0. */
   long getLastChange(IndexOrder order, Key key, long snapshot);
 

@@ -32,6 +32,7 @@ import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
+import org.nunatak.storage.read.SealedRows;
 import org.nunatak.storage.segment.Segment;
 import org.nunatak.storage.segment.TermSectionEncoder;
 
@@ -387,6 +388,14 @@ public final class LoadStager {
       }
     });
     return sealsByLoadId;
+  }
+
+  /** Returns null unless the load is unpublished, and has an intact seal. */
+  public synchronized @Nullable OpenedSeal openSeal(long loadId) {
+    Load load = loads.get(loadId);
+    return load == null || load.sealed == null || isDamaged(load.sealed)
+        ? null
+        : new OpenedSeal(new SealedRows(load.sealed::getRun), load.sealed.coverage());
   }
 
   /** Returns whether a published load has all its rows in {@code interval} here. */
