@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from admin_checks import check_bindings, check_jobs, check_roles
+from archive_checks import check_archived_history
 from history import History
 from planted_errors import PLANTERS
 from read_checks import ReadChecker
@@ -27,6 +28,7 @@ def check_record(record: Record) -> History:
     write_checker = WriteChecker(history)
     write_checker.check_writes()
     ReadChecker(history).check_reads()
+    check_archived_history(history)
     check_roles(history)
     check_bindings(history)
     check_jobs(history, write_checker.commits_by_owner)

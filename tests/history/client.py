@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
 from threading import Thread
+from urllib.parse import quote
 
 from http_client import HttpClient, start_command
 from model import MARKER_GRAPH, Quad, format_nquad
@@ -41,6 +42,7 @@ class SharedState:
     requests: list[Write | Request] = field(default_factory=list)
     snapshots: list[tuple[float, int]] = field(default_factory=list)
     undoable_commits: deque[int] = field(default_factory=lambda: deque(maxlen=60))
+    acknowledged_commits: list[tuple[float, int]] = field(default_factory=list)
     times: list[str] = field(default_factory=list)
     names: list[str] = field(default_factory=list)
 
@@ -85,6 +87,10 @@ class Client:
         self._marker_count += 1
         subject = f"<urn:op:{self.name}:{self._marker_count}x>"
         return subject, "<urn:marker>", f'"{self.name}"', graph
+
+    def create_commit_message(self) -> str | None:
+        """Needs no random number, and so leaves the workload of a seed unchanged."""
+        return f"é {self.name} {self._marker_count}" if self._marker_count % 3 else None
 
     def choose_timestamp(self, depths: Sequence[int] = (1, 2, 5, 30)) -> int:
         """Returns one of the last snapshots that the process has read."""
@@ -169,6 +175,7 @@ class Client:
         message = message or self._prepare_update(write)
         message.path = add_parameter(message.path, "snapshot", write.base)
         write.key = self.create_marker()[0] if self.draw_chance(0.6) else None
+        write.commit_message = self.create_commit_message()
         self.record_request(write)
         if not write.key:
             return self._finish_write(self._send_attempt(self.http, write, message))
@@ -207,6 +214,7 @@ class Client:
         operations += [Data("INSERT", quads), Data("INSERT", [marker])]
         kind = "joined-" * (loader_count > 1) + ("replacement" if is_replacement else "load")
         write = Write(kind, operations, marker, is_large=True)
+        write.commit_message = f"load {self.name} {self._marker_count}"
         processes = []
         for shard in range(loader_count):
             path = self.settings.work_directory / f"load-{self.name}-{shard}.nt"
@@ -214,6 +222,7 @@ class Client:
             address = self.http.choose_address()
             arguments = ["load", "--endpoint", f"http://{address}", "--graph", graph[1:-1]]
             arguments += ["--replace"] * (is_replacement and shard == 0)
+            arguments += ["--message", write.commit_message] * (shard == loader_count - 1)
             if loader_count > 1:
                 load_name = f"load-{self.name}-{self._marker_count}"
                 arguments += ["--join", load_name, "--shard", f"{shard}/{loader_count}"]
@@ -263,6 +272,7 @@ class Client:
             path = add_parameter(path, "timeout", self.random.choice(timeouts))
         headers = {"Content-Type": message.media_type} if message.media_type else {}
         headers |= {"Idempotency-Key": write.key} if write.key else {}
+        headers |= {"Nunatak-Message": quote(write.commit_message)} if write.commit_message else {}
         timeout_seconds = 60 if write.is_large else 5
         attempt = http.send_request(
             message.method, path, message.body, headers, timeout_seconds, write.user
@@ -274,6 +284,7 @@ class Client:
     def _finish_write(self, attempt: Exchange) -> Exchange:
         if attempt.is_successful() and self.is_undo_allowed():
             self.shared.undoable_commits.append(attempt.timestamp)
+            self.shared.acknowledged_commits.append((time.monotonic(), attempt.timestamp))
         return attempt
 
 

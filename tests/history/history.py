@@ -28,6 +28,7 @@ class Commit:
     user: str | None = None
     changes: Changes = field(default_factory=dict)
     row_count: int = 0
+    message: str | None = None
 
 
 def parse_time(text: str) -> int:
@@ -48,6 +49,8 @@ def parse_patch(text: str) -> list[Commit]:
             commit.epoch_millis = parse_time(line.split('"')[1])
         elif line.startswith("H user "):
             commit.user = line.split('"')[1]
+        elif line.startswith("H message "):
+            commit.message = line.split('"')[1]
         elif line.startswith("TC"):
             commits.append(commit)
             commit = Commit(0)

@@ -12,8 +12,10 @@ from admin_checks import REVOCATION_MESSAGE
 from model import SHAPED_GRAPH
 from record import (
     ADMIN_USER,
+    ArchivedUndo,
     BindingChange,
     ChangeRead,
+    CommitRead,
     Exchange,
     Job,
     Query,
@@ -129,6 +131,20 @@ def undo_other_commit(record: Record) -> None:
     next(iterate_successes(record, Undo)).commit -= 1
 
 
+def change_message(record: Record) -> None:
+    select_write(record, "data").commit_message = "another"
+
+
+def lose_listed_commit(record: Record) -> None:
+    reads = iterate_successes(record, CommitRead)
+    remove_line((each.exchange for each in reads), r'\{"timestamp":[^}]*\},')
+
+
+def refuse_archived_undo(record: Record) -> None:
+    undos = (each for each in reversed(record.requests) if isinstance(each, ArchivedUndo))
+    next(each for each in undos if each.exchange.status == 409).exchange.status = 410
+
+
 def report_foreign_commit_for_revert(record: Record) -> None:
     revert = next(iterate_successes(record, Revert))
     revert.exchange.timestamp = select_write(record, "data").attempts[0].timestamp
@@ -186,6 +202,9 @@ PLANTERS: list[Callable[[Record], None]] = [
     change_counts,
     refuse_valid_write,
     undo_other_commit,
+    change_message,
+    lose_listed_commit,
+    refuse_archived_undo,
     report_foreign_commit_for_revert,
     refuse_applied_role,
     lose_revocation,

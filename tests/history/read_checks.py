@@ -11,6 +11,7 @@ from record import (
     ADMIN_USER,
     NAME_PREFIX,
     ChangeRead,
+    CommitRead,
     DryRun,
     GraphRead,
     NameCreation,
@@ -87,7 +88,7 @@ class ReadChecker:
         timestamps = [reference for reference in references if isinstance(reference, int)]
         drops = [drop for name in filter(is_name, references) for drop in history.list_drops(name)]
         is_dropped = any(drop.start < exchange.end for drop in drops)
-        has_time = is_time(read.snapshot)
+        has_time = is_time(read.snapshot) or (isinstance(read, CommitRead) and is_time(read.after))
         is_absent = isinstance(read, GraphRead) and "has no statements" in exchange.body
         allowed_statuses = [410] * bool(timestamps or has_time or is_dropped)
         allowed_statuses += [404] * (is_dropped or is_absent) + [400] * (has_time or is_absent)
@@ -97,7 +98,7 @@ class ReadChecker:
         if exchange.status == 410 and not is_dropped:
             if timestamps and not has_time:
                 history.check_collection(min(timestamps), exchange)
-            elif has_time and not timestamps and self._is_time_retained(read):
+            elif is_time(read.snapshot) and not timestamps and self._is_time_retained(read):
                 return "got 410 for a time within the retention"
         if isinstance(read, GraphRead) and is_absent and not has_time:
             first, last = history.get_floor(exchange.start), history.get_ceiling(exchange.end)

@@ -100,6 +100,7 @@ class Write:
     user: str = ADMIN_USER
     is_large: bool = False
     attempts: list[Exchange] = field(default_factory=list)
+    commit_message: str | None = None
 
     def has_reads(self) -> bool:
         return not all(isinstance(operation, Data) for operation in self.operations)
@@ -125,6 +126,10 @@ class Request:
 @dataclass(eq=False)
 class Undo(Request):
     commit: int
+
+
+class ArchivedUndo(Undo):
+    """Its commit follows the start of the archive."""
 
 
 @dataclass(eq=False)
@@ -164,6 +169,22 @@ class ChangeRead(Read):
     predicate: str | None
     graph: str
     is_diff: bool
+
+
+class ArchivedChangeRead(ChangeRead):
+    """Its source follows the start of the archive."""
+
+
+@dataclass(eq=False)
+class CommitRead(Read):
+    """A request to /commits, after the start of the archive. A filter of None is a wildcard."""
+
+    after: int | str
+    subject: str | None
+    predicate: str | None
+    graph: str
+    user: str | None
+    limit: int
 
 
 @dataclass(eq=False)

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from admin_client import AdminClient
+from archive_client import ArchiveClient
 from client import Client, SharedState
 from data_client import DataClient
 from record import Request, Settings, Write
@@ -66,6 +67,9 @@ def run_clients(
         if feature in settings.features:
             admin = create_admin_client()
             threads.append((admin, partial(admin_action, admin), pause_seconds))
+    if "jobs" in settings.features:
+        reader = ArchiveClient(shared, f"{process_index}-archive")
+        threads.append((reader, reader.use_history, 0.1))
     with ThreadPoolExecutor(len(threads)) as executor:
         for future in [executor.submit(repeat_action, *thread) for thread in threads]:
             future.result()

@@ -231,6 +231,8 @@ class WriteChecker:
             return f"is not after {floor}"
         if commit.user not in (None, write.user):
             return f"has the user {commit.user}"
+        if commit.user and commit.message != write.commit_message:
+            return f"has the message {commit.message}, expected {write.commit_message}"
         successes = [attempt for attempt in write.attempts if attempt.is_successful()]
         if commit.epoch_millis:
             time = commit.epoch_millis / 1000 - history.record.wall_clock_offset
