@@ -47,7 +47,7 @@ final class ChangesCommand implements Callable<Integer> {
     // A signal runs no finally block.
     Runtime.getRuntime().addShutdownHook(new Thread(this::printPosition));
     try {
-      copyChanges(client, output);
+      copyFirstChanges(client, output);
       while (follows) {
         Thread.sleep(POLL_INTERVAL);
         copyChanges(client, output);
@@ -56,6 +56,18 @@ final class ChangesCommand implements Callable<Integer> {
       printPosition();
     }
     return 0;
+  }
+
+  /** A position that the node refuses is none to continue from. */
+  private void copyFirstChanges(NodeClient client, OutputStream output) throws IOException {
+    try {
+      copyChanges(client, output);
+    } catch (CommandException failure) {
+      synchronized (this) {
+        isPositionPrinted |= failure.getHttpStatus() / 100 == 4;
+      }
+      throw failure;
+    }
   }
 
   private synchronized void printPosition() {

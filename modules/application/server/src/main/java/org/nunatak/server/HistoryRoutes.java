@@ -1,7 +1,10 @@
 package org.nunatak.server;
 
+import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.nunatak.admin.ChangeFilter;
 import org.nunatak.admin.HistoryService;
 import org.nunatak.admin.HistoryView;
@@ -58,15 +61,22 @@ record HistoryRoutes(AdminRoutes admin, HistoryService history) {
   private void sendChanges(HttpExchange exchange, Deadline deadline) {
     var _ = exchange.getParameters().getRequired("after");
     ChangeFilter filter = readFilter(exchange);
-    try (HistoryView view = openView(exchange, deadline)) {
-      history.writeChanges(
-          view,
-          filter,
-          exchange.getAccess().readable(),
-          deadline,
-          exchange.openResponseBody(PatchParser.MEDIA_TYPE),
-          exchange::tryReserveMemory);
-    }
+    CountingOutputStream body =
+        new CountingOutputStream(exchange.openResponseBody(PatchParser.MEDIA_TYPE));
+    readHistory(
+        exchange,
+        deadline,
+        () -> body.getCount() == 0,
+        view -> {
+          history.writeChanges(
+              view,
+              filter,
+              exchange.getAccess().readable(),
+              deadline,
+              body,
+              exchange::tryReserveMemory);
+          return body;
+        });
   }
 
   private void sendCommits(HttpExchange exchange, Deadline deadline) throws IOException {
@@ -77,11 +87,14 @@ record HistoryRoutes(AdminRoutes admin, HistoryService history) {
     }
     exchange.reserveMemory(limit * BYTES_PER_COMMIT);
     ChangeFilter filter = readFilter(exchange);
-    try (HistoryView view = openView(exchange, deadline)) {
-      exchange.sendJson(
-          history.listCommits(
-              view, filter, exchange.getAccess().readable(), (int) limit, deadline));
-    }
+    exchange.sendJson(
+        readHistory(
+            exchange,
+            deadline,
+            () -> true,
+            view ->
+                history.listCommits(
+                    view, filter, exchange.getAccess().readable(), (int) limit, deadline)));
   }
 
   private static ChangeFilter readFilter(HttpExchange exchange) {
@@ -94,7 +107,11 @@ record HistoryRoutes(AdminRoutes admin, HistoryService history) {
         parameters.get("net") == null || parameters.getFlag("net"));
   }
 
-  private HistoryView openView(HttpExchange exchange, Deadline deadline) {
+  private <T> T readHistory(
+      HttpExchange exchange,
+      Deadline deadline,
+      BooleanSupplier isRepeatable,
+      Function<HistoryView, T> reader) {
     OptionalLong after = findPosition(exchange.getParameters(), "after", deadline);
     OptionalLong through = findPosition(exchange.getParameters(), "snapshot", deadline);
     if (after.isPresent() && through.isPresent() && through.getAsLong() < after.getAsLong()) {
@@ -104,10 +121,16 @@ record HistoryRoutes(AdminRoutes admin, HistoryService history) {
               .formatted(
                   exchange.getParameters().get("snapshot"), exchange.getParameters().get("after")));
     }
-    HistoryView view = history.openView(after, through, deadline);
-    exchange.setSnapshot(admin.timelines().toTimestamp(view.window().through()));
-    exchange.setHeader("Cache-Control", "no-store");
-    return view;
+    return history.readHistory(
+        after,
+        through,
+        deadline,
+        isRepeatable,
+        view -> {
+          exchange.setSnapshot(admin.timelines().toTimestamp(view.window().through()));
+          exchange.setHeader("Cache-Control", "no-store");
+          return reader.apply(view);
+        });
   }
 
   private OptionalLong findPosition(Parameters parameters, String name, Deadline deadline) {

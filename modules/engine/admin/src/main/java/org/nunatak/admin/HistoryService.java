@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -29,9 +30,9 @@ import org.nunatak.runtime.StoreException;
  */
 public final class HistoryService {
   /** The watermark, and the archive's end, may advance before this node learns of it. */
-  private static final int PIN_ATTEMPT_LIMIT = 10;
+  private static final int ATTEMPT_LIMIT = 10;
 
-  private static final Duration PIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final AdminReads reads;
   private final ChangeFeed feed;
@@ -51,39 +52,51 @@ public final class HistoryService {
   }
 
   /**
-   * Opens the commits in ({@code after}, {@code through}], by default from the start of the history
-   * to the current snapshot.
+   * Applies {@code reader} to the commits in ({@code after}, {@code through}], by default from the
+   * start of the history to the current snapshot.
    *
+   * @param isRepeatable says whether {@code reader} may start again, after it has found a snapshot
+   *     collected
    * @throws StoreException {@code SNAPSHOT_COLLECTED} if {@code after} is before that start
    */
-  public HistoryView openView(OptionalLong after, OptionalLong through, Deadline deadline) {
+  public <T> T readHistory(
+      OptionalLong after,
+      OptionalLong through,
+      Deadline deadline,
+      BooleanSupplier isRepeatable,
+      Function<HistoryView, T> reader) {
     for (int attempt = 1; ; attempt++) {
       ArchivedHistory archive = archiveSource.apply(deadline).orElse(null);
       ClusterState state = reads.getGateway().getClusterState();
       long archiveStart = archive == null ? Long.MAX_VALUE : archive.getWindow().after();
       long oldest = Math.min(archiveStart, state.getWatermark());
       long start = after.orElse(Math.min(oldest, through.orElse(oldest)));
+      boolean usesArchive =
+          archive != null
+              && start >= archiveStart
+              && start < archive.getWindow().through()
+              && (start < state.getWatermark() || attempt > 1);
       try {
         // A name keeps its snapshot, but not the commits after it.
         if (start < archiveStart) {
           state.checkReadable(start);
         }
-        boolean usesArchive =
-            archive != null
-                && start >= archiveStart
-                && start < archive.getWindow().through()
-                && (start < state.getWatermark() || attempt > 1);
-        return pinView(start, through, usesArchive ? archive : null, deadline);
+        try (HistoryView view = pinView(start, through, usesArchive ? archive : null, deadline)) {
+          return reader.apply(view);
+        }
       } catch (StoreException failure) {
         if (failure.getCode() != StoreException.Code.SNAPSHOT_COLLECTED) {
           throw failure;
         }
-        if (start < oldest
-            || (after.isPresent() && start < archiveStart)
-            || attempt == PIN_ATTEMPT_LIMIT) {
+        if (start < oldest || (after.isPresent() && start < archiveStart)) {
           throw explainStart(failure, archive);
         }
-        Uninterruptibles.sleepUninterruptibly(PIN_RETRY_DELAY);
+        if (attempt == ATTEMPT_LIMIT || !isRepeatable.getAsBoolean()) {
+          throw new StoreException(
+              StoreException.Code.UNAVAILABLE,
+              "this node is behind the cluster: " + failure.getMessage());
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       }
     }
   }

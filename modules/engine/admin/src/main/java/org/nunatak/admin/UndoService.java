@@ -47,15 +47,19 @@ public final class UndoService {
    */
   public ChangeCounts undoCommit(
       long position, String user, GraphAccess access, @Nullable DryRun dryRun, Deadline deadline) {
-    try (HistoryView view =
-        history.openView(OptionalLong.of(position - 1), OptionalLong.of(position), deadline)) {
-      ArchivedHistory archive = view.archive();
-      CommitSource source =
-          archive == null
-              ? retainedCommits.openCommit(position, deadline)
-              : new ArchivedCommit(position, archive, reads, feed, deadline);
-      return undoer.undoCommit(position, source, user, access, dryRun, deadline);
-    }
+    return history.readHistory(
+        OptionalLong.of(position - 1),
+        OptionalLong.of(position),
+        deadline,
+        () -> dryRun == null || !dryRun.decodesTerms(),
+        view -> {
+          ArchivedHistory archive = view.archive();
+          CommitSource source =
+              archive == null
+                  ? retainedCommits.openCommit(position, deadline)
+                  : new ArchivedCommit(position, archive, reads, feed, deadline);
+          return undoer.undoCommit(position, source, user, access, dryRun, deadline);
+        });
   }
 
   /** A null {@code graphs} selects all readable ones. */

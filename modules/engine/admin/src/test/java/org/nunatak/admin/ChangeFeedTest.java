@@ -166,14 +166,15 @@ class ChangeFeedTest {
       AdminCluster cluster, long afterTimestamp, long throughTimestamp, ChangeFilter filter) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     HistoryService history = cluster.getService().getHistory();
-    try (HistoryView view =
-        history.openView(
-            OptionalLong.of(afterTimestamp),
-            OptionalLong.of(throughTimestamp),
-            Deadline.createUnlimited())) {
-      history.writeChanges(
-          view, filter, GraphScope.ALL, Deadline.createUnlimited(), output, _ -> false);
-    }
-    return output.toString(StandardCharsets.UTF_8);
+    return history.readHistory(
+        OptionalLong.of(afterTimestamp),
+        OptionalLong.of(throughTimestamp),
+        Deadline.createUnlimited(),
+        () -> false,
+        view -> {
+          history.writeChanges(
+              view, filter, GraphScope.ALL, Deadline.createUnlimited(), output, _ -> false);
+          return output.toString(StandardCharsets.UTF_8);
+        });
   }
 }

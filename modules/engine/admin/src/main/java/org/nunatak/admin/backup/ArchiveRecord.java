@@ -106,13 +106,15 @@ record ArchiveRecord(
    *
    * @param users one for each of {@link Times#positions}, like {@code messages}
    * @param frames those with versions, in key order
+   * @param predicateIds see {@link GraphCounter#listPredicateIds}
    */
   record History(
       JobCheckpoint.HistoryStart start,
       List<String> users,
       List<String> messages,
       List<ArchivedHistory.GraphCount> counts,
-      List<VersionFrame> frames) {}
+      List<VersionFrame> frames,
+      long[] predicateIds) {}
 
   /**
    * The keys of a frame of versions, which is {@code stored}, or else has {@code inlineIndex} in

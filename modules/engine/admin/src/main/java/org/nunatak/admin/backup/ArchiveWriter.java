@@ -211,7 +211,8 @@ final class ArchiveWriter {
                   Lists.transform(times.getAttributions(), Attribution::user),
                   Lists.transform(times.getAttributions(), Attribution::message),
                   changes.counts(),
-                  changes.versionFrames()));
+                  changes.versionFrames(),
+                  changes.predicateIds()));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.nunatak.admin.backup;
 
+import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import org.nunatak.admin.ChangeFeed.Window;
 import org.nunatak.admin.MarkedVersions;
 import org.nunatak.admin.storage.ObjectStore;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.CorruptDataException;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.KeyInterval;
@@ -71,6 +73,18 @@ final class ArchivedRound implements ArchivedHistory.Round {
   @Override
   public List<ArchivedHistory.GraphCount> listCounts() {
     return history.counts();
+  }
+
+  long[] getPredicateIds() {
+    return history.predicateIds();
+  }
+
+  /** Returns false if the round certainly has no change that {@code query} selects. */
+  boolean mayMatch(ArchivedHistory.Query query) {
+    return !getWindow().intersect(query.window()).isEmpty()
+        && (query.predicateId() == PatternSet.WILDCARD
+            || Longs.contains(getPredicateIds(), query.predicateId())
+            || Longs.contains(getPredicateIds(), PatternSet.WILDCARD));
   }
 
   long getRowCount() {

@@ -3,6 +3,7 @@ package org.nunatak.admin.backup;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,8 @@ final class ChangeCollector {
       List<IndexReference> indexes,
       List<ShardDigest> termDigests,
       @Since(6) List<ArchivedHistory.GraphCount> counts,
-      @Since(6) List<ArchiveRecord.VersionFrame> versionFrames) {}
+      @Since(6) List<ArchiveRecord.VersionFrame> versionFrames,
+      @Since(6) long[] predicateIds) {}
 
   private record Plan(List<Task> tasks) {}
 
@@ -124,6 +126,7 @@ final class ChangeCollector {
     List<ArchiveRecord.VersionFrame> versionFrames = new ArrayList<>();
     for (Changes result : results) {
       result.counts().forEach(counter::addCount);
+      Arrays.stream(result.predicateIds()).forEach(counter::addPredicate);
       for (ArchiveRecord.VersionFrame frame : result.versionFrames()) {
         versionFrames.add(
             new ArchiveRecord.VersionFrame(
@@ -140,7 +143,8 @@ final class ChangeCollector {
         results.stream().flatMap(result -> result.indexes().stream()).toList(),
         digests,
         counter.listCounts(),
-        versionFrames);
+        versionFrames,
+        counter.listPredicateIds());
   }
 
   private Plan planTasks(
@@ -230,7 +234,8 @@ final class ChangeCollector {
           List.of(),
           digests,
           counter.listCounts(),
-          listVersionFrames(keysByFrameIndex, frames, /* isInline= */ true));
+          listVersionFrames(keysByFrameIndex, frames, /* isInline= */ true),
+          counter.listPredicateIds());
     }
     List<FrameReference> storedFrames = writer.storeFrames(frames);
     FrameIndex index = new FrameIndex(storedFrames, digests, writer.getByteCount());
@@ -243,7 +248,8 @@ final class ChangeCollector {
         List.of(index.createReference(Span.ofAll(Keyspace.SPO), indexName)),
         digests,
         counter.listCounts(),
-        listVersionFrames(keysByFrameIndex, storedFrames, /* isInline= */ false));
+        listVersionFrames(keysByFrameIndex, storedFrames, /* isInline= */ false),
+        counter.listPredicateIds());
   }
 
   private MarkedVersions.Chunk readChunk(Task task, Span span) {

@@ -72,16 +72,14 @@ record HistoryIndex(
                           records.getValue(jobId + "/" + sequence, () -> readRecord(sequence)),
                           store,
                           deadline);
-                  if (subjectIds != null
-                      && subjectIds.length == 1
-                      && !round.getWindow().intersect(query.window()).isEmpty()) {
+                  if (subjectIds != null && subjectIds.length == 1 && round.mayMatch(query)) {
                     round.prefetchFrame(
                         new KeyInterval(
                             new Key(subjectIds[0], 0, 0, 0), new Key(subjectIds[0] + 1, 0, 0, 0)));
                   }
                   return round;
                 }))
-        .filter(round -> !round.getWindow().intersect(query.window()).isEmpty());
+        .filter(round -> round.mayMatch(query));
   }
 
   /** Stores the runs that are missing. Several nodes may do so at once. */

@@ -1,6 +1,5 @@
 package org.nunatak.admin.backup;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -35,8 +34,8 @@ final class Postings {
   private static final long ANY = ArchivedHistory.GraphCount.OTHER_GRAPHS;
 
   /**
-   * A larger record, as of a load, matches every subject and predicate. Its frames are sorted by
-   * subject, so a lookup reads one of them.
+   * A larger record, as of a load, matches every subject. Its frames are sorted by subject, so a
+   * lookup reads one of them.
    */
   private static final int INDEXED_ROW_LIMIT = 1 << 20;
 
@@ -69,28 +68,18 @@ final class Postings {
         .mapToLong(Postings::hashUser)
         .sorted()
         .forEach(hash -> encoder.add(USER, hash, sequence, 0, false));
-    LongSet predicateIds = new LongOpenHashSet();
-    LongArrayList subjectIds = new LongArrayList();
+    Arrays.stream(round.getPredicateIds())
+        .forEach(id -> encoder.add(PREDICATE, id, sequence, 0, false));
     if (round.getRowCount() > INDEXED_ROW_LIMIT) {
-      predicateIds.add(ANY);
-      subjectIds.add(ANY);
+      encoder.add(SUBJECT, ANY, sequence, 0, false);
     } else {
+      // The encoder omits repeated rows.
       round.scanChanges(
           KeyInterval.ALL,
           () -> window,
           /* isNet= */ false,
-          change -> {
-            predicateIds.add(change.quad().second());
-            if (subjectIds.isEmpty() || subjectIds.topLong() != change.quad().first()) {
-              subjectIds.add(change.quad().first());
-            }
-          });
+          change -> encoder.add(SUBJECT, change.quad().first(), sequence, 0, false));
     }
-    predicateIds
-        .longStream()
-        .sorted()
-        .forEach(id -> encoder.add(PREDICATE, id, sequence, 0, false));
-    subjectIds.forEach(id -> encoder.add(SUBJECT, id, sequence, 0, false));
     return encoder.finish();
   }
 

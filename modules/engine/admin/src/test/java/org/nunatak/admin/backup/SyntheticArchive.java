@@ -65,7 +65,8 @@ record SyntheticArchive(ObjectStore store, JobCheckpoint.HistoryStart start) {
                 Arrays.stream(positions).mapToObj(SyntheticArchive::getUser).toList(),
                 Collections.nCopies(positions.length, ""),
                 counter.listCounts(),
-                frames));
+                frames,
+                counter.listPredicateIds()));
     ArchiveRecord.FORMAT.createValue(
         store, new ArchiveRecord.Id(start.archiveId(), sequence).getObjectName(), record);
   }
