@@ -2,15 +2,12 @@ package org.nunatak.query.text;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.IOException;
-import java.util.Arrays;
-import org.apache.lucene.store.ByteArrayDataOutput;
-import org.apache.lucene.store.DataInput;
-import org.apache.lucene.store.DataOutput;
+import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
-import org.apache.lucene.util.PagedBytes;
 
 /**
  * Groups the occurrences of one field's tokens by token, with a counting sort. Lucene's own
@@ -19,37 +16,38 @@ import org.apache.lucene.util.PagedBytes;
  */
 final class FieldInverter {
   private static final int NEXT_DOCUMENT = 0;
-  private static final int PAGE_BITS = 15;
-  private static final int ENTRIES_PER_STEP = 1 << 16;
+  private static final int PAGE_LENGTH = 1 << 14;
 
   private final BytesRefHash tokens = new BytesRefHash();
   private final Int2IntOpenHashMap tokenIdsByCode = new Int2IntOpenHashMap();
   private final IntArrayList tokenIdsByFrequentWord = new IntArrayList();
 
-  /** Variable-length integers: 1 + the token's ID for each occurrence, or NEXT_DOCUMENT. */
-  private final PagedBytes entries = new PagedBytes(PAGE_BITS);
+  /** {@link CharNumbers}: 1 + the token's ID for each occurrence, or NEXT_DOCUMENT. */
+  private char[] page = new char[PAGE_LENGTH];
 
-  private final DataOutput entryOutput = entries.getDataOutput();
-  private int entryCount;
+  private int pageLength;
+  private final List<CharBuffer> fullPages = new ArrayList<>();
   private int currentDocument;
 
-  // Indexed by token ID.
-  private int[] lastDocuments = new int[0];
-  private int[] postingByteCounts = new int[0];
+  /**
+   * For each token, the document of its last occurrence, and then the length or the position of its
+   * postings. Adjacent values share a cache line.
+   */
+  private int[] tokenStates = new int[0];
 
   /** Makes later occurrences belong to {@code document}, which must not decrease. */
-  void advanceToDocument(int document) throws IOException {
+  void advanceToDocument(int document) {
     for (; currentDocument < document; currentDocument++) {
       addEntry(NEXT_DOCUMENT);
     }
   }
 
-  void addToken(BytesRef token) throws IOException {
+  void addToken(BytesRef token) {
     addOccurrence(internToken(token));
   }
 
   /** Adds the word at {@code wordIndex} of {@link FrequentWords}, without hashing it again. */
-  void addFrequentWord(int wordIndex, BytesRef word) throws IOException {
+  void addFrequentWord(int wordIndex, BytesRef word) {
     while (tokenIdsByFrequentWord.size() <= wordIndex) {
       tokenIdsByFrequentWord.add(-1);
     }
@@ -60,7 +58,7 @@ final class FieldInverter {
   }
 
   /** Adds the token that {@link Tokens#encodeCode} returns for {@code code}. */
-  void addCode(int code) throws IOException {
+  void addCode(int code) {
     int tokenId = tokenIdsByCode.getOrDefault(code, -1);
     if (tokenId < 0) {
       tokenId = internToken(Tokens.encodeCode(code));
@@ -70,60 +68,60 @@ final class FieldInverter {
   }
 
   /** Ends the use of this inverter. */
-  InvertedField invertTokens(Runnable stepListener) throws IOException {
+  InvertedField invertTokens(Runnable stepListener) {
     int[] offsets = new int[tokens.size() + 1];
     for (int tokenId = 0; tokenId < tokens.size(); tokenId++) {
-      offsets[tokenId + 1] = offsets[tokenId] + postingByteCounts[tokenId];
+      offsets[tokenId + 1] = offsets[tokenId] + tokenStates[2 * tokenId + 1];
+      tokenStates[2 * tokenId] = 0;
+      tokenStates[2 * tokenId + 1] = offsets[tokenId];
     }
-    byte[] postings = new byte[offsets[tokens.size()]];
-    int[] positions = offsets.clone();
-    Arrays.fill(lastDocuments, 0);
-    entries.freeze(/* trim= */ false);
-    DataInput entryInput = entries.getDataInput();
-    ByteArrayDataOutput output = new ByteArrayDataOutput();
+    char[] postings = new char[offsets[tokens.size()]];
+    fullPages.add(CharBuffer.wrap(page, 0, pageLength));
     int document = 0;
-    for (int index = 1; index <= entryCount; index++) {
-      int entry = entryInput.readVInt();
-      if (entry == NEXT_DOCUMENT) {
-        document++;
-      } else {
-        int tokenId = entry - 1;
-        output.reset(postings, positions[tokenId], postings.length - positions[tokenId]);
-        output.writeVInt(advanceToken(tokenId, document));
-        positions[tokenId] = output.getPosition();
+    for (CharBuffer entries : fullPages) {
+      char[] chars = entries.array();
+      for (int offset = 0; offset < entries.limit(); ) {
+        int entry = CharNumbers.readNumber(chars, offset);
+        offset += CharNumbers.getLength(entry);
+        if (entry == NEXT_DOCUMENT) {
+          document++;
+        } else {
+          int tokenId = entry - 1;
+          tokenStates[2 * tokenId + 1] =
+              CharNumbers.writeNumber(
+                  advanceToken(tokenId, document), postings, tokenStates[2 * tokenId + 1]);
+        }
       }
-      if (index % ENTRIES_PER_STEP == 0) {
-        stepListener.run();
-      }
+      stepListener.run();
     }
+    fullPages.clear();
     return new InvertedField(tokens, offsets, postings);
   }
 
   private int internToken(BytesRef token) {
     int tokenId = tokens.add(token);
-    if (tokenId == lastDocuments.length) {
-      lastDocuments = ArrayUtil.grow(lastDocuments);
-      postingByteCounts = Arrays.copyOf(postingByteCounts, lastDocuments.length);
-    }
+    tokenStates = ArrayUtil.grow(tokenStates, 2 * tokens.size());
     return tokenId < 0 ? -tokenId - 1 : tokenId;
   }
 
-  private void addOccurrence(int tokenId) throws IOException {
+  private void addOccurrence(int tokenId) {
     addEntry(1 + tokenId);
-    int gap = advanceToken(tokenId, currentDocument);
-    // A variable-length integer has 7 bits in each byte.
-    postingByteCounts[tokenId] += (Integer.SIZE + 6 - Integer.numberOfLeadingZeros(gap | 1)) / 7;
+    tokenStates[2 * tokenId + 1] += CharNumbers.getLength(advanceToken(tokenId, currentDocument));
   }
 
-  private void addEntry(int entry) throws IOException {
-    entryOutput.writeVInt(entry);
-    entryCount++;
+  private void addEntry(int entry) {
+    if (pageLength > PAGE_LENGTH - CharNumbers.MAX_LENGTH) {
+      fullPages.add(CharBuffer.wrap(page, 0, pageLength));
+      page = new char[PAGE_LENGTH];
+      pageLength = 0;
+    }
+    pageLength = CharNumbers.writeNumber(entry, page, pageLength);
   }
 
   /** Returns the distance of {@code document} from that of the token's previous occurrence. */
   private int advanceToken(int tokenId, int document) {
-    int gap = document - lastDocuments[tokenId];
-    lastDocuments[tokenId] = document;
+    int gap = document - tokenStates[2 * tokenId];
+    tokenStates[2 * tokenId] = document;
     return gap;
   }
 }

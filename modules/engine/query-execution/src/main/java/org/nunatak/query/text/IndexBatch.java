@@ -1,6 +1,5 @@
 package org.nunatak.query.text;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -84,18 +83,37 @@ final class IndexBatch {
   }
 
   /** Adds the terms other than blank nodes to {@code builder}, in the order of their hashes. */
-  void addDocuments(SegmentBuilder builder, Runnable stepListener) throws IOException {
+  void addDocuments(SegmentBuilder builder, Runnable stepListener) {
     long[] entries = sortByHash();
-    for (int position = 0; position < entries.length; position++) {
-      Slice slice = slices.get((int) (entries[position] >>> Integer.SIZE));
-      int index = (int) entries[position];
-      if (slice.terms.data()[slice.terms.getStart(index)] != TermBytes.BLANK) {
-        builder.addDocument(slice.terms, index, slice.firstCounter + index, slice.hashes[index]);
+    // The order is random in memory. Short loops over a group overlap its cache misses.
+    boolean[] isBlank = new boolean[TERMS_PER_STEP];
+    int[] hashes = new int[TERMS_PER_STEP];
+    int[] starts = new int[TERMS_PER_STEP];
+    for (int first = 0; first < entries.length; first += TERMS_PER_STEP) {
+      int count = Math.min(TERMS_PER_STEP, entries.length - first);
+      for (int element = 0; element < count; element++) {
+        Slice slice = getSlice(entries[first + element]);
+        int index = (int) entries[first + element];
+        starts[element] = slice.terms.getStart(index);
+        hashes[element] = slice.hashes[index];
       }
-      if (position % TERMS_PER_STEP == 0) {
-        stepListener.run();
+      for (int element = 0; element < count; element++) {
+        isBlank[element] =
+            getSlice(entries[first + element]).terms.data()[starts[element]] == TermBytes.BLANK;
       }
+      for (int element = 0; element < count; element++) {
+        Slice slice = getSlice(entries[first + element]);
+        int index = (int) entries[first + element];
+        if (!isBlank[element]) {
+          builder.addDocument(slice.terms, index, slice.firstCounter + index, hashes[element]);
+        }
+      }
+      stepListener.run();
     }
+  }
+
+  private Slice getSlice(long entry) {
+    return slices.get((int) (entry >>> Integer.SIZE));
   }
 
   /**

@@ -6,7 +6,6 @@ import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
 import org.jspecify.annotations.Nullable;
@@ -16,22 +15,23 @@ final class InvertedField extends Terms {
   private final BytesRefHash tokens;
   private final int[] sortedTokenIds;
   private final int[] offsets;
-  private final byte[] postings;
+  private final char[] postings;
 
   /**
    * @param offsets by token ID, its start in {@code postings}; then the length of that array
    * @param postings for each occurrence of a token, the distance of its document from the previous
-   *     one, or from 0, as a variable-length integer
+   *     one, or from 0, as {@link CharNumbers}
    */
-  InvertedField(BytesRefHash tokens, int[] offsets, byte[] postings) {
+  InvertedField(BytesRefHash tokens, int[] offsets, char[] postings) {
     this.tokens = tokens;
     this.offsets = offsets;
     this.postings = postings;
     sortedTokenIds = tokens.sort();
   }
 
+  /** Estimates the size of the postings in a file. */
   int getPostingBytes() {
-    return postings.length;
+    return postings.length + postings.length / 4;
   }
 
   @Override
@@ -94,11 +94,9 @@ final class InvertedField extends Terms {
     }
 
     @Override
-    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
+    public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
       int tokenId = sortedTokenIds[index];
-      return new PostingCursor(
-          new ByteArrayDataInput(
-              postings, offsets[tokenId], offsets[tokenId + 1] - offsets[tokenId]));
+      return new PostingCursor(postings, offsets[tokenId], offsets[tokenId + 1]);
     }
 
     @Override
@@ -133,21 +131,31 @@ final class InvertedField extends Terms {
   }
 
   private static final class PostingCursor extends PostingsEnum {
-    private final ByteArrayDataInput gaps;
+    private final char[] gaps;
+    private final int end;
+    private int offset;
     private int document = -1;
     private int nextDocument;
     private int frequency;
 
-    PostingCursor(ByteArrayDataInput gaps) throws IOException {
+    PostingCursor(char[] gaps, int start, int end) {
       this.gaps = gaps;
-      nextDocument = gaps.readVInt();
+      this.end = end;
+      offset = start;
+      nextDocument = readGap();
+    }
+
+    private int readGap() {
+      int gap = CharNumbers.readNumber(gaps, offset);
+      offset += CharNumbers.getLength(gap);
+      return gap;
     }
 
     @Override
-    public int nextDoc() throws IOException {
+    public int nextDoc() {
       document = nextDocument;
       for (frequency = 0; nextDocument == document && document != NO_MORE_DOCS; frequency++) {
-        nextDocument = gaps.eof() ? NO_MORE_DOCS : document + gaps.readVInt();
+        nextDocument = offset == end ? NO_MORE_DOCS : document + readGap();
       }
       return document;
     }
@@ -169,7 +177,7 @@ final class InvertedField extends Terms {
 
     @Override
     public long cost() {
-      return 1L + gaps.length() - gaps.getPosition();
+      return 1L + end - offset;
     }
 
     @Override

@@ -2,7 +2,6 @@ package org.nunatak.query.text;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -31,7 +30,7 @@ final class SegmentBuilder {
   }
 
   /** Adds the term at {@code index}. Its {@code hash} must be at least that of the previous one. */
-  void addDocument(TermBatch terms, int index, long counter, int hash) throws IOException {
+  void addDocument(TermBatch terms, int index, long counter, int hash) {
     TermKind kind = TermBytes.getKind(terms.data()[terms.getStart(index)]);
     int wordCount = 0;
     if (terms.getLength(index) > Tokens.MAX_TERM_BYTES) {
@@ -52,7 +51,7 @@ final class SegmentBuilder {
   }
 
   /** Ends the use of this builder. Calls {@code stepListener} every few milliseconds. */
-  InvertedSegment buildSegment(Runnable stepListener) throws IOException {
+  InvertedSegment buildSegment(Runnable stepListener) {
     SortedMap<String, InvertedField> fields = new TreeMap<>();
     for (Map.Entry<String, FieldInverter> entry : invertersByField.entrySet()) {
       fields.put(entry.getKey(), entry.getValue().invertTokens(stepListener));
@@ -62,7 +61,7 @@ final class SegmentBuilder {
   }
 
   /** Returns the number of words. */
-  private int addTokens(String field, byte[] text, int length) throws IOException {
+  private int addTokens(String field, byte[] text, int length) {
     boolean isString = field.equals(Tokens.STRING_FIELD);
     FieldInverter wordField = startField(field);
     FieldInverter trigramField = startField(Tokens.getTrigramField(field));
@@ -97,7 +96,7 @@ final class SegmentBuilder {
     return wordCount;
   }
 
-  private FieldInverter startField(String field) throws IOException {
+  private FieldInverter startField(String field) {
     FieldInverter inverter = invertersByField.computeIfAbsent(field, _ -> new FieldInverter());
     inverter.advanceToDocument(hashes.size());
     return inverter;

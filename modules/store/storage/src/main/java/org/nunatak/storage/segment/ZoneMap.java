@@ -115,7 +115,9 @@ public final class ZoneMap {
       int count = (int) Math.min(BLOCK_ROW_COUNT, endRow - row);
       block.decodeColumn(1, block.loadRow(source, (int) row), count, values, 0);
       for (int i = 0; i < count; i++) {
-        distinctValues.add(values[i]);
+        if (i == 0 || values[i] != values[i - 1]) {
+          distinctValues.add(values[i]);
+        }
       }
     }
     long[] hashes = distinctValues.longStream().map(value -> computeHash(zone, value)).toArray();
