@@ -1,5 +1,6 @@
 package org.nunatak.replica;
 
+import org.nunatak.storage.key.KeyInterval;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -432,13 +433,22 @@ final class RecordApplier {
     lossListener.accept(lostSpans);
     if (isSealed || isDamaged) {
       // A segment may extend past this node's ranges, or its range may have moved away.
-      SpanSet loaded =
-          SpanSet.of(publish.spans().stream().map(LogRecord.StagedSpan::span).toList());
-      dropStatements(loaded.subtract(stored).getSpans());
+      dropStatements(findPublishedSpans(publish.loadId()).subtract(stored).getSpans());
     }
     if (publish.correction() != null) {
       state.coverage().addVersions(publish.correction(), position, versions);
     }
+  }
+
+  /** Dropping an interval rebuilds the index, so only those of the load's files are candidates. */
+  private SpanSet findPublishedSpans(long loadId) {
+    List<Span> spans = new ArrayList<>();
+    for (IndexOrder order : IndexOrder.values()) {
+      for (KeyInterval bounds : store.listPublishedBounds(loadId, order)) {
+        spans.add(Span.of(Keyspace.of(order), bounds.start(), bounds.end()));
+      }
+    }
+    return SpanSet.of(spans);
   }
 
   /**

@@ -410,6 +410,13 @@ public final class LsmStore implements StatementStore {
   }
 
   @Override
+  public List<KeyInterval> listPublishedBounds(long loadId, IndexOrder order) {
+    return Slice.ofAll(loads.listPublishedFiles(loadId, order), 0).stream()
+        .map(Slice::getBounds)
+        .toList();
+  }
+
+  @Override
   public Map<Long, SealCoverage> listSeals() {
     return loads.listSeals();
   }

@@ -171,6 +171,9 @@ public interface StatementStore extends StoreMaintenance, VerifiableFiles, AutoC
    */
   boolean hasPublishedRows(long loadId, IndexOrder order, KeyInterval interval);
 
+  /** Returns the bounds of the files that {@link #publishLoad} has just added. Reads no file. */
+  List<KeyInterval> listPublishedBounds(long loadId, IndexOrder order);
+
   /** Returns the coverage of each sealed and unpublished load, by its ID. */
   Map<Long, SealCoverage> listSeals();
 

@@ -398,6 +398,12 @@ public final class LoadStager {
         : new OpenedSeal(new SealedRows(load.sealed::getRun), load.sealed.coverage());
   }
 
+  /** Returns the files of a published load without a reference, so they must not be read. */
+  public synchronized List<SegmentFile> listPublishedFiles(long loadId, IndexOrder order) {
+    SealedLoad published = publishedLoads.get(loadId);
+    return published == null ? List.of() : published.getRun(order);
+  }
+
   /** Returns whether a published load has all its rows in {@code interval} here. */
   public synchronized boolean hasPublishedRows(
       long loadId, IndexOrder order, KeyInterval interval) {
