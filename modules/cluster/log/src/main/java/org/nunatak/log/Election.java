@@ -62,12 +62,17 @@ final class Election {
 
   void handleLeaderContact() {
     retryTicks = Timing.ELECTION_RETRY_TICKS;
+    scheduleCandidacy(Timing.ELECTION_TICKS);
+  }
+
+  /** Ends any candidacy, and starts one after {@code tickCount}, or later unless preferred. */
+  void scheduleCandidacy(int tickCount) {
     phase = Phase.IDLE;
     int jitterTicks =
         preferredIds.isEmpty() ? Timing.ELECTION_JITTER_TICKS : Timing.PREFERRED_JITTER_TICKS;
     int delayTicks =
         preferredIds.contains(selfNodeId) ? 0 : Timing.ELECTION_JITTER_TICKS - jitterTicks;
-    setTimer(Timing.ELECTION_TICKS + delayTicks, jitterTicks);
+    setTimer(tickCount + delayTicks, jitterTicks);
   }
 
   Set<Long> getPreferredLeaders() {

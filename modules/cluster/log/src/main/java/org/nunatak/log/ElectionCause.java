@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum ElectionCause {
   /** The winner has known no leader since its process started. */
   STARTUP,
-  /** The leader sent nothing for the election timeout. */
+  /** The leader sent nothing for the election timeout, or its process has ended. */
   LEADER_TIMEOUT,
   /** The leader resigned because no majority answered it. */
   QUORUM_LOST,

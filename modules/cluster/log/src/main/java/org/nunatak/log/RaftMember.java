@@ -141,11 +141,34 @@ final class RaftMember implements Election.Listener, WitnessPoll.Owner {
             store.getOutline().getVoters(),
             new Message.StatusRequest(incarnation, store.getKnownCommitId()));
       }
+      probeSilentLeader();
     } else if (!leader.hasQuorum()) {
       resign(NO_SUCCESSOR, ElectionCause.QUORUM_LOST);
     } else if (!leader.isOutgoing() || !tryTransferLeadership(ElectionCause.VOTER_REMOVAL)) {
       requireNonNull(leader).handleTick();
     }
+  }
+
+  /** A refused connection shows that the leader's process has ended, long before the timeout. */
+  private void probeSilentLeader() {
+    Follower role = follower;
+    if (role == null
+        || leaderSilentTicks < Timing.LEADER_PROBE_TICKS
+        || leaderSilentTicks >= Timing.LEASE_TICKS) {
+      return;
+    }
+    raftTransport.probeProcess(
+        role.getLeader(),
+        () -> {
+          if (role.equals(follower)
+              && !hasLeaderResigned
+              && leaderSilentTicks >= Timing.LEADER_PROBE_TICKS) {
+            hasLeaderResigned = true;
+            leaderSilentTicks = Math.max(leaderSilentTicks, Timing.ELECTION_TICKS);
+            // By the next tick, the other followers have found the same.
+            election.scheduleCandidacy(1);
+          }
+        });
   }
 
   /** Ends {@link VoterPhase#CONFIRMING} if the last event has completed the witness poll. */

@@ -1,5 +1,6 @@
 package org.nunatak.log;
 
+import org.nunatak.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,19 @@ final class RaftTransport {
   /** Sends {@code message} past all queued entries. */
   void sendLiveness(Peer receiver, Message message) {
     transport.send(receiver, LIVENESS_MESSAGE, createEnvelope(receiver, message));
+  }
+
+  /** Runs {@code callback} on the loop if {@code receiver} refuses a message that has no effect. */
+  void probeProcess(Peer receiver, Runnable callback) {
+    Message.Envelope envelope = createEnvelope(receiver, new Message.VersionNotice());
+    transport
+        .call(receiver, LIVENESS_MESSAGE, envelope, Timing.TICK)
+        .whenComplete((_, failure) -> {
+          if (failure != null
+              && StoreException.from(failure).getCode() == StoreException.Code.WRONG_NODE) {
+            loop.execute(callback);
+          }
+        });
   }
 
   /** Sends {@code message} without delaying latency-sensitive traffic. */

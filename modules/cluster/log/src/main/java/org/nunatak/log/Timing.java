@@ -22,6 +22,9 @@ final class Timing {
   /** A follower starts an election after this much silence, plus a random part. */
   static final int ELECTION_TICKS = 10;
 
+  /** From this much silence on, a follower tests whether the leader's process has ended. */
+  static final int LEADER_PROBE_TICKS = 2;
+
   /** An election that has no result is repeated after this long, plus a random part. */
   static final int ELECTION_RETRY_TICKS = 2;
 

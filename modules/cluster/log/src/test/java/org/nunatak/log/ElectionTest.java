@@ -46,6 +46,16 @@ final class ElectionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
+  void aPreferredVoterSucceedsAnEndedProcessBeforeTheTimeout(int followerIndex) {
+    LogNode preferred = preferFollower(followerIndex);
+    leader.machine.kill();
+    cluster.simulation.runFor(Timing.TICK.multipliedBy(Timing.LEADER_PROBE_TICKS + 3));
+
+    assertThat(preferred.isLeader()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
   void aHandoverPassesItsCauseToAPreferredVoter(int followerIndex) {
     LogNode preferred = preferFollower(followerIndex);
     leader.loop.execute(() -> leader.log.transferLeadership(ElectionCause.SLOW_DISK));

@@ -55,10 +55,12 @@ final class FailoverLatencyTest {
     "RELAY, SLOWDOWN",
     "VOTER, PAUSE",
     "VOTER, SLOWDOWN",
+    "LEADER, KILL",
     "LEADER, POWER_LOSS",
     "LEADER, PAUSE",
     "LEADER, SLOWDOWN",
     "ZONE, PARTITION",
+    "LEADER_ZONE, KILL",
     "LEADER_ZONE, PARTITION"
   })
   void boundsStallsAndRecoversWithinThreeSeconds(Role role, Fault fault) {
@@ -91,7 +93,7 @@ final class FailoverLatencyTest {
     for (Kind kind : Kind.values()) {
       assertThat(traffic.getLatencyMillis(kind, 1, faultNanos, PHASE_DURATION))
           .as("longest %s after the fault", kind)
-          .isLessThan(victims.contains(leader) ? LEADER_STALL_LIMIT_MILLIS : STALL_LIMIT_MILLIS);
+          .isLessThan(victims.contains(leader) && fault != Fault.KILL ? LEADER_STALL_LIMIT_MILLIS : STALL_LIMIT_MILLIS);
       assertThat(traffic.getLatencyMillis(kind, 1, returnNanos, PHASE_DURATION))
           .as("longest %s after the return", kind)
           .isLessThan(STALL_LIMIT_MILLIS);
@@ -154,7 +156,7 @@ final class FailoverLatencyTest {
 
   private void injectFault(Fault fault, List<Member> victims) {
     switch (fault) {
-      case KILL -> victims.getFirst().getMachine().kill();
+      case KILL -> victims.forEach(victim -> victim.getMachine().kill());
       case POWER_LOSS -> victims.getFirst().getMachine().crash();
       case PAUSE -> victims.getFirst().getMachine().pause(PHASE_DURATION);
       case SLOWDOWN -> victims.getFirst().getMachine().setSlowdownFactor(10);
