@@ -1,5 +1,7 @@
 package org.nunatak.clustersimulation;
 
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.rpc.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -135,6 +137,37 @@ final class CommitPathTest {
     assertThat(returning.failureCount()).isZero();
     assertThat(returning.getMeanMillis()).isLessThan(absent.getMeanMillis() + 1);
     assertThat(traffic.findLeader().getZone()).as("once settled").isEqualTo(leaderZone);
+  }
+
+  @Test
+  void aBusyLeaderAcknowledgesTheCommitsThatAvoidAStalledRange() {
+    CommitTraffic traffic = new CommitTraffic(1, 21);
+    SimulatedCluster cluster = traffic.getContext().cluster();
+    ClusterState state = traffic.pickSession().getNode().getGateway().getClusterState();
+    List<Member> stalled =
+        state.getRangeMap().getRanges().stream()
+            .filter(range -> range.span().keyspace() == Keyspace.SPO)
+            .map(range -> range.voters().stream().map(cluster::findMember).toList())
+            .filter(members -> members.stream().noneMatch(member -> hasRole(member, state)))
+            .findFirst()
+            .orElseThrow();
+    traffic.setClientMembers(
+        cluster.listMembers().stream().filter(member -> !stalled.contains(member)).toList());
+    traffic.setCommitSize(1, 0);
+    traffic.runCommits(500, Duration.ofSeconds(1));
+    traffic.runCommits(8000, Duration.ofMillis(300));
+
+    stalled.forEach(member -> member.getMachine().pause(Duration.ofMillis(330)));
+    CommitTraffic.Result result = traffic.runCommits(8000, Duration.ofMillis(150));
+
+    assertThat(result.getLatencyMillis(0.8)).isGreaterThan(180);
+    assertThat(result.getLatencyMillis(0.4)).isLessThan(80);
+  }
+
+  private static boolean hasRole(Member member, ClusterState state) {
+    Peer relay = member.getSession().getNode().getGateway().getLeaderTracker().getRelay();
+    return state.getLogVoters().contains(member.getNodeId())
+        || (relay != null && relay.nodeId() == member.getNodeId());
   }
 
   @Test

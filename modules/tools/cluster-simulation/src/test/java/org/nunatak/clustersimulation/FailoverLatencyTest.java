@@ -22,6 +22,7 @@ final class FailoverLatencyTest {
   private static final Duration PHASE_DURATION = RECOVERY_DURATION.plus(STEADY_DURATION);
   private static final double STALL_LIMIT_MILLIS = 250;
   private static final double LEADER_STALL_LIMIT_MILLIS = 1500;
+  private static final double KILLED_LEADER_STALL_LIMIT_MILLIS = 350;
 
   enum Role {
     STORAGE,
@@ -90,10 +91,12 @@ final class FailoverLatencyTest {
           traffic.listMaximumMillis(kind, startNanos, PHASE_DURATION.multipliedBy(3)));
     }
     assertThat(tracker.getTerm()).as("term after the return").isEqualTo(termBeforeReturn);
+    double leaderLimitMillis =
+        fault == Fault.KILL ? KILLED_LEADER_STALL_LIMIT_MILLIS : LEADER_STALL_LIMIT_MILLIS;
     for (Kind kind : Kind.values()) {
       assertThat(traffic.getLatencyMillis(kind, 1, faultNanos, PHASE_DURATION))
           .as("longest %s after the fault", kind)
-          .isLessThan(victims.contains(leader) && fault != Fault.KILL ? LEADER_STALL_LIMIT_MILLIS : STALL_LIMIT_MILLIS);
+          .isLessThan(victims.contains(leader) ? leaderLimitMillis : STALL_LIMIT_MILLIS);
       assertThat(traffic.getLatencyMillis(kind, 1, returnNanos, PHASE_DURATION))
           .as("longest %s after the return", kind)
           .isLessThan(STALL_LIMIT_MILLIS);

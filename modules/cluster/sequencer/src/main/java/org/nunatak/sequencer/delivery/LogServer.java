@@ -134,7 +134,9 @@ public final class LogServer {
   private void answerFetch(Fetch fetch) {
     LogFetch request = fetch.request();
     long entryCount = log.getLastPosition() - request.afterPosition();
-    if (entryCount <= ServedLog.RECENT_ENTRY_COUNT) {
+    // No commit waits for a dedicated voter, but all would wait for the summary of its batch.
+    if (entryCount <= ServedLog.RECENT_ENTRY_COUNT
+        && !log.getState().isDedicatedVoter(request.nodeId())) {
       filterEntries(fetch, ioExecutor);
     } else {
       (entryCount > LogFetch.BACKLOG_ENTRY_COUNT ? backlogExecutor : ioExecutor)

@@ -34,8 +34,14 @@ public final class AcknowledgementTracker {
    */
   private static final int BUSY_PENDING_COUNT = 256;
 
-  /** After this wait for all ranges, a record waits only for those that it touches. */
-  private static final Duration COMMON_WAIT_LIMIT = Duration.ofMillis(40);
+  /**
+   * A record waits only for the ranges that it touches once some range has made no progress for
+   * this long. At the peak every delivery takes longer, so the record's own wait does not decide.
+   */
+  private static final Duration COMMON_STALL_LIMIT = Duration.ofMillis(40);
+
+  /** The same after this wait of the record, for a range that advances but lags. */
+  private static final Duration COMMON_WAIT_LIMIT = Duration.ofMillis(200);
 
   /** The parts of the delivery are timed for one in this many records. */
   private static final int TIMING_PERIOD = 32;
@@ -77,6 +83,11 @@ public final class AcknowledgementTracker {
 
   private final SnapshotIssuer issuer;
   private long addedCount;
+
+  /** The position that all ranges had at the last pass, and the time of its last change. */
+  private long commonPosition = -1;
+
+  private long commonAdvanceNanos;
 
   public AcknowledgementTracker(
       CommittedLog committedLog, NodeTracker nodes, SnapshotIssuer issuer, CommitTimer timer) {
@@ -134,10 +145,14 @@ public final class AcknowledgementTracker {
     if (pending.isEmpty()) {
       return;
     }
-    long commonPosition =
-        nodes.findCommonAcknowledgeablePosition(committedLog.getHead().state().getRangeMap());
     long nowNanos = nodes.getNanoTime();
-    pending.removeIf(entry -> tryAcknowledge(entry, commonPosition, nowNanos));
+    long position =
+        nodes.findCommonAcknowledgeablePosition(committedLog.getHead().state().getRangeMap());
+    if (position != commonPosition) {
+      commonPosition = position;
+      commonAdvanceNanos = nowNanos;
+    }
+    pending.removeIf(entry -> tryAcknowledge(entry, position, nowNanos));
     durablePositions.clear();
   }
 
@@ -209,8 +224,14 @@ public final class AcknowledgementTracker {
     };
   }
 
-  /** {@code commonPosition} is durable on all ranges. */
-  private boolean tryAcknowledge(Pending entry, long commonPosition, long nowNanos) {
+  private boolean hasCommonWaitEnded(Pending entry, long nowNanos) {
+    long waitNanos = nowNanos - entry.commitNanos;
+    return waitNanos > COMMON_WAIT_LIMIT.toNanos()
+        || Math.min(waitNanos, nowNanos - commonAdvanceNanos) > COMMON_STALL_LIMIT.toNanos();
+  }
+
+  /** {@code durablePosition} is durable on all ranges. */
+  private boolean tryAcknowledge(Pending entry, long durablePosition, long nowNanos) {
     CommittedLog.Head head = committedLog.getHead();
     if (head.position() < entry.position) {
       return false;
@@ -220,8 +241,8 @@ public final class AcknowledgementTracker {
       entry.commitNanos = nowNanos;
     }
     boolean isDurable =
-        entry.position <= commonPosition
-            || ((entry.ranges != null || nowNanos - entry.commitNanos > COMMON_WAIT_LIMIT.toNanos())
+        entry.position <= durablePosition
+            || ((entry.ranges != null || hasCommonWaitEnded(entry, nowNanos))
                 && areTouchedRangesDurable(entry, head.state().getRangeMap()));
     boolean isAcknowledged = isDurable && issuer.tryAdvance(entry.position);
     if (!entry.untimedPhases.isEmpty()) {
