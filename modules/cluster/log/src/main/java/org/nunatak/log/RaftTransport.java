@@ -1,6 +1,5 @@
 package org.nunatak.log;
 
-import org.nunatak.runtime.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import org.nunatak.rpc.RpcMethod;
 import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.EventLoop;
+import org.nunatak.runtime.StoreException;
 
 /** Sends and receives the messages of one member. */
 final class RaftTransport {

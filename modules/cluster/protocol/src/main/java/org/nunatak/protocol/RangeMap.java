@@ -120,6 +120,11 @@ public final class RangeMap {
         .toArray(Range[]::new);
   }
 
+  /** Returns the lexicon range that holds {@code shard}. */
+  public Range getShardRange(int shard) {
+    return rangesByShard.get()[shard];
+  }
+
   public Range findRange(Keyspace keyspace, Key key) {
     return ranges.get(findIndex(keyspace, key));
   }
@@ -140,7 +145,7 @@ public final class RangeMap {
     shards.forEach(distinctShards::set);
     List<Range> found = new ArrayList<>();
     for (int shard = distinctShards.nextSetBit(0); shard >= 0; ) {
-      found.add(rangesByShard.get()[shard]);
+      found.add(getShardRange(shard));
       shard = distinctShards.nextSetBit(found.getLast().span().getEndShard());
     }
     return found;

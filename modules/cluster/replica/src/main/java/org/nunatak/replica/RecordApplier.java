@@ -1,6 +1,5 @@
 package org.nunatak.replica;
 
-import org.nunatak.storage.key.KeyInterval;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,6 +27,7 @@ import org.nunatak.runtime.memory.SizeLimit;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.file.StoreDamage;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.row.VersionBatch;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermIds;

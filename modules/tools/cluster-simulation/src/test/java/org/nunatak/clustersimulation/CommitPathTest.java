@@ -1,7 +1,5 @@
 package org.nunatak.clustersimulation;
 
-import org.nunatak.protocol.Keyspace;
-import org.nunatak.rpc.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,11 +8,13 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LeaderTracker;
 import org.nunatak.protocol.LogStream;
 import org.nunatak.protocol.Pacing;
 import org.nunatak.protocol.RelayFanOut;
+import org.nunatak.rpc.Peer;
 import org.nunatak.simulatedruntime.Simulation;
 
 /** The rounds and messages of a commit in a cluster with relays. */

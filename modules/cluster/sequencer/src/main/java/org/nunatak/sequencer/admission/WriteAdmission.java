@@ -274,7 +274,7 @@ public final class WriteAdmission {
           context.appender().waitForCommit(result.timestamp()).thenApply(_ -> result);
       case LogRecord.Commit _, LogRecord.Publish _ ->
           acknowledgements.waitForDurability(
-              (Submission.Committed) result, rangeMap -> TouchedRanges.find(record, rangeMap));
+              (Submission.Committed) result, () -> TouchedRanges.createCursor(record));
     };
   }
 

@@ -2,12 +2,14 @@ package org.nunatak.sequencer.leader;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
@@ -28,47 +30,39 @@ public final class AcknowledgementTracker {
   /** The gateway asks again after this time, so records on blocked ranges do not accumulate. */
   private static final Duration PENDING_TIMEOUT = Duration.ofSeconds(2);
 
-  /**
-   * With more pending records, each first waits for all ranges, which spares the leader a quarter
-   * of its admission. Their rounds then touch all ranges anyway.
-   */
-  private static final int BUSY_PENDING_COUNT = 256;
-
-  /**
-   * A record waits only for the ranges that it touches once some range has made no progress for
-   * this long. At the peak every delivery takes longer, so the record's own wait does not decide.
-   */
-  private static final Duration COMMON_STALL_LIMIT = Duration.ofMillis(40);
-
-  /** The same after this wait of the record, for a range that advances but lags. */
-  private static final Duration COMMON_WAIT_LIMIT = Duration.ofMillis(200);
-
   /** The parts of the delivery are timed for one in this many records. */
   private static final int TIMING_PERIOD = 32;
+
+  /** Goes through the ranges that one record touches. */
+  public interface RangeCursor {
+    /**
+     * Returns the next range of {@code rangeMap} that is not durable, or null if there is none. A
+     * later call need not test the keys before it again.
+     */
+    @Nullable Range findPendingRange(RangeMap rangeMap, Predicate<Range> isDurable);
+  }
 
   private static final class Pending {
     final Submission.Committed result;
     final long position;
-    final Function<RangeMap, List<Range>> findRanges;
+    final RangeCursor cursor;
     final long startNanos;
     final CompletableFuture<Submission.Result> future = new CompletableFuture<>();
 
-    /** The touched ranges of the map with {@link #lastEpoch}, once they are needed. */
-    @Nullable List<Range> ranges;
+    /** The last result of {@link #cursor}, in the map with {@link #lastEpoch}. */
+    @Nullable Range pendingRange;
 
     long lastEpoch;
-    int durableRangeCount;
     boolean isCommitted;
     long commitNanos;
 
-    /** The parts of the delivery that are still to be timed. */
-    Set<CommitTimer.Phase> untimedPhases = Set.of();
+    /** The parts of the delivery that are still to be timed, by their tests for the end. */
+    Map<CommitTimer.Phase, BooleanSupplier> untimedPhases = Map.of();
 
-    Pending(
-        Submission.Committed result, Function<RangeMap, List<Range>> findRanges, long startNanos) {
+    Pending(Submission.Committed result, RangeCursor cursor, long startNanos) {
       this.result = result;
       position = result.timestamp();
-      this.findRanges = findRanges;
+      this.cursor = cursor;
       this.startNanos = startNanos;
     }
   }
@@ -83,11 +77,6 @@ public final class AcknowledgementTracker {
 
   private final SnapshotIssuer issuer;
   private long addedCount;
-
-  /** The position that all ranges had at the last pass, and the time of its last change. */
-  private long commonPosition = -1;
-
-  private long commonAdvanceNanos;
 
   public AcknowledgementTracker(
       CommittedLog committedLog, NodeTracker nodes, SnapshotIssuer issuer, CommitTimer timer) {
@@ -105,24 +94,12 @@ public final class AcknowledgementTracker {
     return pending.size() >= PENDING_LIMIT;
   }
 
-  /** Waits for the record of {@code result}, whose ranges in a map {@code findRanges} returns. */
+  /** Waits for the record of {@code result}, whose ranges each of the {@code cursors} visits. */
   public CompletableFuture<Submission.Result> waitForDurability(
-      Submission.Committed result, Function<RangeMap, List<Range>> findRanges) {
-    return addPending(result, findRanges, pending.size() < BUSY_PENDING_COUNT);
-  }
-
-  private CompletableFuture<Submission.Result> addPending(
-      Submission.Committed result,
-      Function<RangeMap, List<Range>> findRanges,
-      boolean findsRangesNow) {
-    Pending entry = new Pending(result, findRanges, nodes.getNanoTime());
-    if (findsRangesNow) {
-      // Now the work overlaps the wait for the next round.
-      findTouchedRanges(entry, nodes.getState().getRangeMap());
-      if (++addedCount % TIMING_PERIOD == 0) {
-        entry.untimedPhases =
-            EnumSet.range(CommitTimer.Phase.DELIVERY_COPIES, CommitTimer.Phase.DELIVERY_DELEGATES);
-      }
+      Submission.Committed result, Supplier<RangeCursor> cursors) {
+    Pending entry = new Pending(result, cursors.get(), nodes.getNanoTime());
+    if (++addedCount % TIMING_PERIOD == 0) {
+      entry.untimedPhases = createPhaseTests(entry.position, cursors.get());
     }
     // A repeated submission can be durable already.
     if (!tryAcknowledge(entry, -1, entry.startNanos)) {
@@ -136,7 +113,7 @@ public final class AcknowledgementTracker {
 
   /** Completes once every new snapshot includes {@code position}, which need touch no range. */
   public CompletableFuture<Empty> waitForVisibility(long position) {
-    return addPending(new Submission.Committed(position, null), _ -> List.of(), true)
+    return waitForDurability(new Submission.Committed(position, null), () -> (_, _) -> null)
         .thenApply(_ -> Empty.INSTANCE);
   }
 
@@ -146,13 +123,9 @@ public final class AcknowledgementTracker {
       return;
     }
     long nowNanos = nodes.getNanoTime();
-    long position =
+    long commonPosition =
         nodes.findCommonAcknowledgeablePosition(committedLog.getHead().state().getRangeMap());
-    if (position != commonPosition) {
-      commonPosition = position;
-      commonAdvanceNanos = nowNanos;
-    }
-    pending.removeIf(entry -> tryAcknowledge(entry, position, nowNanos));
+    pending.removeIf(entry -> tryAcknowledge(entry, commonPosition, nowNanos));
     durablePositions.clear();
   }
 
@@ -181,57 +154,53 @@ public final class AcknowledgementTracker {
     return position <= durablePositions.computeIfAbsent(range, nodes::findAcknowledgeablePosition);
   }
 
-  private static List<Range> findTouchedRanges(Pending entry, RangeMap rangeMap) {
-    if (entry.ranges == null) {
-      entry.ranges = entry.findRanges.apply(rangeMap);
+  /**
+   * Most commits touch the slowest replica group, so the cursor stops after a few keys, and the
+   * position of all ranges later covers the others.
+   */
+  private boolean areTouchedRangesDurable(Pending entry, RangeMap rangeMap) {
+    if (entry.pendingRange == null
+        || entry.lastEpoch != rangeMap.getLastEpoch()
+        || isDurable(entry.pendingRange, entry.position)) {
+      entry.pendingRange =
+          entry.cursor.findPendingRange(rangeMap, range -> isDurable(range, entry.position));
       entry.lastEpoch = rangeMap.getLastEpoch();
     }
-    return entry.ranges;
+    return entry.pendingRange == null;
   }
 
-  private boolean areTouchedRangesDurable(Pending entry, RangeMap currentMap) {
-    List<Range> ranges = findTouchedRanges(entry, currentMap);
-    for (; entry.durableRangeCount < ranges.size(); entry.durableRangeCount++) {
-      Range range = ranges.get(entry.durableRangeCount);
-      boolean isDurable =
-          currentMap.getLastEpoch() == entry.lastEpoch
-              ? isDurable(range, entry.position)
-              : currentMap.findRanges(range.span()).stream()
-                  .allMatch(current -> isDurable(current, entry.position));
-      if (!isDurable) {
-        return false;
-      }
-    }
-    return true;
+  private Map<CommitTimer.Phase, BooleanSupplier> createPhaseTests(
+      long position, RangeCursor cursor) {
+    Map<CommitTimer.Phase, BooleanSupplier> tests = new EnumMap<>(CommitTimer.Phase.class);
+    tests.put(
+        CommitTimer.Phase.DELIVERY_COPIES,
+        () ->
+            cursor.findPendingRange(
+                    committedLog.getHead().state().getRangeMap(),
+                    range -> position <= nodes.findCopiedPosition(range))
+                == null);
+    tests.put(CommitTimer.Phase.DELIVERY_MARKERS, () -> position <= nodes.getMarkerPosition());
+    tests.put(
+        CommitTimer.Phase.DELIVERY_DELEGATES,
+        () -> !issuer.isDelegating() || position <= issuer.getSnapshot());
+    return tests;
   }
 
   private void timeDelivery(Pending entry, boolean isAcknowledged, long nowNanos) {
-    for (CommitTimer.Phase phase : List.copyOf(entry.untimedPhases)) {
-      if (isAcknowledged || hasEnded(phase, entry)) {
-        entry.untimedPhases.remove(phase);
-        timer.recordPhase(phase, nowNanos - entry.commitNanos);
-      }
-    }
+    entry
+        .untimedPhases
+        .entrySet()
+        .removeIf(test -> {
+          boolean hasEnded = isAcknowledged || test.getValue().getAsBoolean();
+          if (hasEnded) {
+            timer.recordPhase(test.getKey(), nowNanos - entry.commitNanos);
+          }
+          return hasEnded;
+        });
   }
 
-  private boolean hasEnded(CommitTimer.Phase phase, Pending entry) {
-    return switch (phase) {
-      case DELIVERY_COPIES ->
-          findTouchedRanges(entry, nodes.getState().getRangeMap()).stream()
-              .allMatch(range -> entry.position <= nodes.findCopiedPosition(range));
-      case DELIVERY_MARKERS -> entry.position <= nodes.getMarkerPosition();
-      default -> !issuer.isDelegating() || entry.position <= issuer.getSnapshot();
-    };
-  }
-
-  private boolean hasCommonWaitEnded(Pending entry, long nowNanos) {
-    long waitNanos = nowNanos - entry.commitNanos;
-    return waitNanos > COMMON_WAIT_LIMIT.toNanos()
-        || Math.min(waitNanos, nowNanos - commonAdvanceNanos) > COMMON_STALL_LIMIT.toNanos();
-  }
-
-  /** {@code durablePosition} is durable on all ranges. */
-  private boolean tryAcknowledge(Pending entry, long durablePosition, long nowNanos) {
+  /** {@code commonPosition} is durable on all ranges. */
+  private boolean tryAcknowledge(Pending entry, long commonPosition, long nowNanos) {
     CommittedLog.Head head = committedLog.getHead();
     if (head.position() < entry.position) {
       return false;
@@ -241,9 +210,8 @@ public final class AcknowledgementTracker {
       entry.commitNanos = nowNanos;
     }
     boolean isDurable =
-        entry.position <= durablePosition
-            || ((entry.ranges != null || hasCommonWaitEnded(entry, nowNanos))
-                && areTouchedRangesDurable(entry, head.state().getRangeMap()));
+        entry.position <= commonPosition
+            || areTouchedRangesDurable(entry, head.state().getRangeMap());
     boolean isAcknowledged = isDurable && issuer.tryAdvance(entry.position);
     if (!entry.untimedPhases.isEmpty()) {
       timeDelivery(entry, isAcknowledged, nowNanos);
