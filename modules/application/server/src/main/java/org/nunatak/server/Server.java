@@ -119,10 +119,10 @@ public final class Server implements AutoCloseable {
   public synchronized CompletableFuture<Void> start(Consumer<Throwable> haltHandler)
       throws IOException {
     // Jena's classes initialize each other in cycles, which deadlock if two threads begin at once.
-    JenaSystem.init();
+    // So this overlaps only with the setup of the network, which uses none of them.
+    CompletableFuture<Void> jenaInitialization =
+        CompletableFuture.runAsync(JenaSystem::init, task -> Thread.ofPlatform().start(task));
     SharedSettings shared = settings.shared;
-    // A mistake in the file stops the node before it joins a cluster.
-    var _ = shared.readDefaultPrefixes();
     NodeCredentials credentials =
         shared.credentialsDirectory == null
             ? null
@@ -196,6 +196,9 @@ public final class Server implements AutoCloseable {
         environment.close();
       }
     });
+    jenaInitialization.join();
+    // A mistake in the file stops the node before it joins a cluster.
+    var _ = shared.readDefaultPrefixes();
     StartingNode startingNode = NodeFactory.start(environment, transport, createNodeSettings());
     InitializationRoute initializationRoute = new InitializationRoute(startingNode);
     dispatcher.setRoutes(initializationRoute.createStartupRoutes());
