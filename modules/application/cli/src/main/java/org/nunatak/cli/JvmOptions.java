@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.nunatak.runtime.HeapPages;
 import org.nunatak.runtime.memory.ProcessMemory;
 import org.nunatak.server.settings.SharedSettings;
 
@@ -19,6 +20,7 @@ final class JvmOptions {
   private static final long SMALL_HEAP_BYTES = 512 << 20;
   private static final long LARGE_HEAP_BYTES = 4L << 30;
   private static final long FILE_MAPPING_COUNT = 32_768;
+  private static final String ZGC_OPTION = "-XX:+UseZGC";
 
   private JvmOptions() {}
 
@@ -39,12 +41,16 @@ final class JvmOptions {
     if (settings.coreCount != null) {
       options.add("-XX:ActiveProcessorCount=" + settings.coreCount);
     }
-    options.addAll(listHeapOptions(heapBytes, localNodeCount, getMachineBytes()));
+    List<String> collectorOptions =
+        listAdditionalOptions().stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))
+            ? List.of()
+            : listCollectorOptions(heapBytes, readMappingLimit());
+    boolean usesZgc =
+        collectorOptions.contains(ZGC_OPTION) || listAdditionalOptions().contains(ZGC_OPTION);
+    options.addAll(listHeapOptions(heapBytes, localNodeCount, getMachineBytes(), usesZgc));
     options.addAll(listInliningOptions(settings));
     options.addAll(listFootprintOptions(heapBytes));
-    if (listAdditionalOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(listCollectorOptions(heapBytes, readMappingLimit()));
-    }
+    options.addAll(collectorOptions);
     options.addAll(
         List.of(
             "-XX:+ExitOnOutOfMemoryError",
@@ -83,16 +89,25 @@ final class JvmOptions {
         && Math.max(2, localNodeCount) * heapBytes <= machineBytes / 2;
   }
 
-  static List<String> listHeapOptions(long heapBytes, int localNodeCount, long machineBytes) {
+  static List<String> listHeapOptions(
+      long heapBytes, int localNodeCount, long machineBytes, boolean usesZgc) {
     if (shouldPreTouch(heapBytes, localNodeCount, machineBytes)) {
-      return List.of("-Xms" + (heapBytes >> 20) + "m", "-XX:+AlwaysPreTouch");
+      return usesZgc
+          ? List.of("-Xms64m", "-XX:-ZUncommit", formatAllocationOption(heapBytes >> 20))
+          : List.of("-Xms" + (heapBytes >> 20) + "m", "-XX:+AlwaysPreTouch");
     }
     // A heap this large competes with the page cache, so it exceeds this size only while it must.
     long softLimitMebibytes = (heapBytes < LARGE_HEAP_BYTES ? heapBytes : heapBytes * 3 / 5) >> 20;
     // ZGC allocates the pages of the initial heap even without touching them.
+    long initialMebibytes = Math.min(softLimitMebibytes, LARGE_HEAP_BYTES >> 20);
     return List.of(
-        "-Xms" + Math.min(softLimitMebibytes, LARGE_HEAP_BYTES >> 20) + "m",
-        "-XX:SoftMaxHeapSize=" + softLimitMebibytes + "m");
+        "-Xms" + initialMebibytes + "m",
+        "-XX:SoftMaxHeapSize=" + softLimitMebibytes + "m",
+        formatAllocationOption(initialMebibytes));
+  }
+
+  private static String formatAllocationOption(long mebibytes) {
+    return "-D" + HeapPages.MEBIBYTES_PROPERTY + "=" + mebibytes;
   }
 
   private static long readMappingLimit() {
@@ -138,6 +153,6 @@ final class JvmOptions {
     return heapBytes < LARGE_HEAP_BYTES || 2 * (heapBytes >> 20) + FILE_MAPPING_COUNT > mappingLimit
         ? List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10")
         // Most kernels offer no huge pages for shared memory, which is not worth a warning.
-        : List.of("-XX:+UseZGC", "-XX:ZUncommitDelay=30", "-Xlog:pagesize=off:stderr");
+        : List.of(ZGC_OPTION, "-XX:ZUncommitDelay=30", "-Xlog:pagesize=off:stderr");
   }
 }

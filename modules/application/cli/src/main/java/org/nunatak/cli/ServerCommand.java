@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.runtime.HeapPages;
 import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.server.ProcessThreads;
 import org.nunatak.server.Server;
@@ -51,6 +52,7 @@ final class ServerCommand implements Callable<Integer> {
                 requireNonNull(specification).commandLine().getParseResult()));
     Logging.configureLogging(settings.shared.logFormat, settings.shared.logLevel);
     ProcessThreads.configureThreads();
+    HeapPages.startAllocation();
     NodeMemory memory = new NodeMemory(NodeMemory.getProcessHeapBytes());
     Server server = new Server(settings, memory);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));

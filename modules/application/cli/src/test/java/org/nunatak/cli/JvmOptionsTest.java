@@ -25,7 +25,7 @@ class JvmOptionsTest {
   @CsvSource({
     "240, 100, -XX:+UseSerialGC, -Xms240m",
     "3000, 12, -XX:+UseG1GC, -Xms3000m",
-    "9000, 3, -XX:+UseZGC, -Xms9000m",
+    "9000, 3, -XX:+UseZGC, -Xms64m",
     "16000, 3, -XX:+UseZGC, -Xms4096m",
     "24000, 1, -XX:+UseG1GC, -Xms4096m"
   })
@@ -33,7 +33,9 @@ class JvmOptionsTest {
       long heapMebibytes, int nodeCount, String collectorOption, String heapOption) {
     assertThat(JvmOptions.listCollectorOptions(heapMebibytes << 20, 65_530))
         .startsWith(collectorOption);
-    assertThat(JvmOptions.listHeapOptions(heapMebibytes << 20, nodeCount, 64L << 30))
+    assertThat(
+            JvmOptions.listHeapOptions(
+                heapMebibytes << 20, nodeCount, 64L << 30, collectorOption.contains("ZGC")))
         .startsWith(heapOption);
   }
 

@@ -15,6 +15,12 @@ final class NativeFunctions {
     return linkFunction(name, new Linker.Option[0], parameters);
   }
 
+  /** Throws {@link java.util.NoSuchElementException} if there is no such function. */
+  static MethodHandle linkRequiredFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+
   private static @Nullable MethodHandle linkFunction(
       String name, Linker.Option[] options, ValueLayout... parameters) {
     Linker linker = Linker.nativeLinker();
