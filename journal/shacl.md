@@ -97,9 +97,27 @@ The last runs under a reservation. A binding uses the same steps, so it is insta
 ## What is bound
 
 A binding copies the shapes into the log. With live shapes, each edit would need a full validation within its commit, and a write grant on that graph would disable them.
-Each data graph is validated alone. With a union, the mere refusal of a write would tell a restricted user about hidden graphs.
+Each data graph is validated alone, apart from its reference graphs.
 
 A prefix matches only graphs that exist, as a full validation sees no others. So a violation in such a graph is ignored if the write leaves it empty, and the check then depends on the whole graph.
+
+## Reference graphs
+
+"A mentioned gene is a gene" failed for every statement, because the genes were in another graph.
+
+| Option | Verdict |
+|---|---|
+| Validate the union of all bound graphs | One graph could satisfy or break another's shapes, and every write would depend on every graph |
+| The same with targets from the reference graphs | Each of their nodes would be validated once per data graph |
+| Targets from the data graph, values from its union with a few listed graphs | Chosen |
+
+`ReadBatch` forms the union, so the evaluator is unchanged and the read set has each graph's own pattern. A change of a reference graph does not know its data graphs, of which a prefix can match millions.
+It is followed backward with a wildcard graph, until a statement of a data graph, or one that selects a target, names one. A sample would need the union's counts, so such bindings validate all values.
+
+A rebased replacement was validated in two parts: its graphs at the base snapshot, and the others at the present. With a link between the two parts that accepts a restored link to a gene that has since been retracted.
+Now one state is validated: the replaced graphs at the base snapshot plus the load, and the others at the present. Its changes are the load's rows and the first correction.
+
+A refusal tells a writer that some hidden graph needs, or lacks, a statement, as a foreign key does under row-level security. Refusing all such writers with 403 would make a reference graph unwritable for its own team. Results are omitted instead.
 
 ## The rules of an earlier position
 

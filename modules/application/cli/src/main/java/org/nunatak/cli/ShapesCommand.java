@@ -2,6 +2,7 @@ package org.nunatak.cli;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.server.ShapeListing;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,12 +14,15 @@ import picocli.CommandLine.Parameters;
 final class ShapesCommand {
   static final String GRAPH_DESCRIPTION =
       "A data graph: an IRI, PREFIX*, default, or * for all graphs. Repeatable.";
+  static final String REFERENCE_DESCRIPTION =
+      "A graph that the shapes read besides each data graph: an IRI, or default. Repeatable.";
+
   private static final String PATH = "/shapes";
   private static final String ADVICE = "Check the output of 'nunatak shapes list'.";
 
   @Command(name = "list", description = "Shows the data graphs of each bound shapes graph.")
   void listBindings(@Mixin EndpointOptions endpoint) throws IOException {
-    TextTable table = new TextTable("SHAPES", "GRAPHS", "MODIFIED SINCE BINDING");
+    TextTable table = new TextTable("SHAPES", "GRAPHS", "MODIFIED SINCE BINDING", "REFERENCES");
     for (ShapeListing.Binding binding :
         endpoint
             .createClient()
@@ -26,7 +30,10 @@ final class ShapesCommand {
             .sendForJson(ShapeListing.class)
             .bindings()) {
       table.addRow(
-          binding.shapes(), String.join(" ", binding.graphs()), binding.modified() ? "yes" : "no");
+          binding.shapes(),
+          String.join(" ", binding.graphs()),
+          binding.modified() ? "yes" : "no",
+          String.join(" ", binding.references()));
     }
     System.out.print(table.formatRows());
   }
@@ -45,6 +52,8 @@ final class ShapesCommand {
               required = true,
               description = GRAPH_DESCRIPTION)
           List<String> graphs,
+      @Option(names = "--reference", paramLabel = "GRAPH", description = REFERENCE_DESCRIPTION)
+          @Nullable List<String> references,
       @Option(
               names = "--skip-validation",
               description = "Accepts the stored data as it is, and validates only later writes.")
@@ -57,6 +66,9 @@ final class ShapesCommand {
             .addParameter("shapes", shapesIri)
             .addParameter("skip-validation", skipsValidation);
     graphs.forEach(graph -> request.addParameter("graph", graph));
+    if (references != null) {
+      references.forEach(graph -> request.addParameter("reference", graph));
+    }
     WriteRequests.sendWrite(request, ADVICE);
     System.out.println("Bound " + shapesIri + " to " + String.join(" ", graphs));
   }

@@ -27,6 +27,12 @@ final class ValidateCommand implements Callable<Integer> {
   private List<String> graphs = new ArrayList<>();
 
   @Option(
+      names = "--reference",
+      paramLabel = "GRAPH",
+      description = ShapesCommand.REFERENCE_DESCRIPTION)
+  private List<String> references = new ArrayList<>();
+
+  @Option(
       names = "--snapshot",
       paramLabel = "T",
       description = "The name, timestamp or time to validate (default: the current one).")
@@ -48,6 +54,7 @@ final class ValidateCommand implements Callable<Integer> {
             .addParameter("snapshot", snapshot)
             .addParameter("limit", resultLimit);
     graphs.forEach(graph -> request.addParameter("graph", graph));
+    references.forEach(graph -> request.addParameter("reference", graph));
     try (NodeClient.Response response = request.send()) {
       response.getBody().transferTo(System.out);
       String resultCount = response.getHeader(HttpExchange.RESULT_COUNT_HEADER);

@@ -31,6 +31,7 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
         createHandler("shapes", this::bindShapes),
         "shapes",
         "graph",
+        "reference",
         "skip-validation");
     routes.add("DELETE", PATH, Role.ADMIN, createHandler("shapes", this::unbindShapes), "shapes");
     routes.add(
@@ -40,6 +41,7 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
         createHandler("validate", this::validateSnapshot),
         "shapes",
         "graph",
+        "reference",
         "snapshot",
         "limit");
   }
@@ -58,6 +60,7 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
                       new ShapeListing.Binding(
                           binding.shapesIri(),
                           RoleDefinition.formatScope(binding.dataGraphs()),
+                          RoleDefinition.formatScope(binding.getReferenceGraphs()),
                           service.isModified(binding, snapshot, deadline)))
                   .toList()));
     }
@@ -76,6 +79,9 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
             .addKeyValue("shapes", binding.shapesIri())
             .addKeyValue(
                 "graphs", String.join(" ", RoleDefinition.formatScope(binding.dataGraphs())))
+            .addKeyValue(
+                "references",
+                String.join(" ", RoleDefinition.formatScope(binding.getReferenceGraphs())))
             .addKeyValue("validated", !skipsValidation));
     exchange.setStatus(204);
   }
@@ -103,7 +109,9 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
     }
     try (Snapshot snapshot = adminRoutes.openSnapshot(exchange)) {
       List<ShapeRules.Binding> bindings =
-          parameters.get("shapes") == null && parameters.getAll("graph").isEmpty()
+          parameters.get("shapes") == null
+                  && parameters.getAll("graph").isEmpty()
+                  && parameters.getAll("reference").isEmpty()
               ? service.listBindings(deadline)
               : List.of(createBinding(exchange, snapshot, deadline));
       if (bindings.isEmpty()) {
@@ -126,6 +134,11 @@ record ShapeRoutes(AdminRoutes adminRoutes, ShapeAdministration service) {
     if (dataGraphs.isEmpty()) {
       throw new HttpException(400, "expected at least one graph: an IRI, PREFIX*, default, or *");
     }
-    return service.createBinding(shapesIri, dataGraphs, snapshot, deadline);
+    return service.createBinding(
+        shapesIri,
+        dataGraphs,
+        RoleDefinition.parseScope("reference", exchange.getParameters().getAll("reference")),
+        snapshot,
+        deadline);
   }
 }

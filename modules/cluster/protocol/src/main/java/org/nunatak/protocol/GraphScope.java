@@ -41,6 +41,11 @@ public record GraphScope(
     return !includesDefaultGraph && iris.isEmpty() && prefixes.isEmpty();
   }
 
+  /** Returns whether it has neither a prefix nor all graphs. */
+  public boolean hasOnlyListedGraphs() {
+    return !includesAll && prefixes.isEmpty();
+  }
+
   /** A null {@code iri} is the default graph. */
   public boolean includesGraph(@Nullable String iri) {
     return iri == null

@@ -48,6 +48,14 @@ record Changes(
       retractions.stream()
           .filter(quad -> graphIds.contains(quad.fourth()))
           .forEach(quad -> validator.addChange(quad, true));
+      if (includesReferences(model.references)) {
+        adds.stream()
+            .filter(quad -> model.references.includesGraph(quad.fourth()))
+            .forEach(quad -> validator.addReferenceChange(quad, false));
+        retractions.stream()
+            .filter(quad -> model.references.includesGraph(quad.fourth()))
+            .forEach(quad -> validator.addReferenceChange(quad, true));
+      }
       // A graph that only a prefix matches may be new, so that no validation has seen its target
       // nodes.
       graphIds.stream()
@@ -60,13 +68,20 @@ record Changes(
           (focus, results) -> {
             long graphId = focus.graphId();
             // A prefix matches only graphs that exist.
-            if (!isListed(binding, graphId)
+            if (graphIds.contains(graphId)
+                && !isListed(binding, graphId)
                 && !extendedGraphIds.contains(graphId)
                 && isGraphEmpty.test(graphId)) {
               readSet.addPattern(DataSource.createGraphPattern(graphId), 0);
               return true;
             }
-            return report.addResults(binding.shapesIri(), termsById.get(graphId), focus, results);
+            return report.addResults(
+                binding,
+                graphIds.contains(graphId)
+                    ? termsById.get(graphId)
+                    : validator.findReachedGraph(graphId),
+                focus,
+                results);
           });
     }
   }
@@ -77,6 +92,14 @@ record Changes(
         .distinct()
         .filter(graphId -> ShapeContext.isBound(binding, termsById.get(graphId)))
         .collect(Collectors.toSet());
+  }
+
+  /** Returns whether one of {@code references} is changed. */
+  boolean includesReferences(ReferenceGraphs references) {
+    return !isScan
+        && !references.isEmpty()
+        && Stream.concat(adds.stream(), retractions.stream())
+            .anyMatch(quad -> references.includesGraph(quad.fourth()));
   }
 
   private boolean isListed(ShapeRules.Binding binding, long graphId) {

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import org.apache.jena.graph.Node;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.protocol.Futures;
@@ -34,11 +35,15 @@ import org.nunatak.term.TermPartReader;
 
 /**
  * The statements of a snapshot, as they would be after publishing {@code load}, if there is one.
+ *
+ * @param rebasedCheck present if the load is rebased, and so leaves its graphs as if nothing had
+ *     changed them since its base snapshot
  */
 record ClusterData(
     Gateway gateway,
     long timestamp,
     LogRecord.@Nullable Publish load,
+    @Nullable RetractionCheck rebasedCheck,
     boolean isBulk,
     Deadline deadline)
     implements DataSource {
@@ -46,6 +51,21 @@ record ClusterData(
   private static final int SAMPLE_ROW_LIMIT = 64;
   private static final int BYTES_PER_TERM = 256;
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Creates the statements of a snapshot without a load. */
+  ClusterData(Gateway gateway, long timestamp, boolean isBulk, Deadline deadline) {
+    this(gateway, timestamp, null, null, isBulk, deadline);
+  }
+
+  boolean isRebased(long graphId) {
+    return rebasedCheck != null
+        && Arrays.binarySearch(rebasedCheck.replacedGraphIds(), graphId) >= 0;
+  }
+
+  private ClusterData selectBaseSnapshot() {
+    return new ClusterData(
+        gateway, requireNonNull(rebasedCheck).baseSnapshot(), load, null, isBulk, deadline);
+  }
 
   /** Returns the keys that start with {@code prefix}. */
   static Span createSpan(Keyspace keyspace, long... prefix) {
@@ -60,14 +80,42 @@ record ClusterData(
     List<Key> patterns = listStoredPatterns(quadsByPattern);
     List<Span> spans = patterns.stream().map(ClusterData::findSpan).toList();
     long[] graphIds = listGraphIds(patterns);
-    List<QuadPages.Page> stored = readAllPages(new QuadPages.Stored(), graphIds, spans, memory);
-    stored.forEach(page -> updateMatches(quadsByPattern, page.adds(), Set::add));
+    boolean readsAllGraphs = graphIds.length == 0;
+    if (readsAllGraphs || !Arrays.stream(graphIds).allMatch(this::isRebased)) {
+      for (QuadPages.Page page : readAllPages(new QuadPages.Stored(), graphIds, spans, memory)) {
+        updateMatches(
+            quadsByPattern,
+            page.adds(),
+            readsAllGraphs,
+            (matches, quad) -> {
+              if (!isRebased(quad.fourth())) {
+                matches.add(quad);
+              }
+            });
+      }
+    }
+    if (rebasedCheck != null
+        && (readsAllGraphs || Arrays.stream(graphIds).anyMatch(this::isRebased))) {
+      for (QuadPages.Page page :
+          selectBaseSnapshot().readAllPages(new QuadPages.Stored(), graphIds, spans, memory)) {
+        updateMatches(
+            quadsByPattern,
+            page.adds(),
+            readsAllGraphs,
+            (matches, quad) -> {
+              if (isRebased(quad.fourth())) {
+                matches.add(quad);
+              }
+            });
+      }
+    }
     if (load != null) {
       List<QuadPages.Page> staged =
           readAllPages(
               new QuadPages.Staged(load.loadId()), graphIds, selectStagedSpans(spans), memory);
-      staged.forEach(page -> updateMatches(quadsByPattern, page.retractions(), Set::remove));
-      staged.forEach(page -> updateMatches(quadsByPattern, page.adds(), Set::add));
+      staged.forEach(
+          page -> updateMatches(quadsByPattern, page.retractions(), readsAllGraphs, Set::remove));
+      staged.forEach(page -> updateMatches(quadsByPattern, page.adds(), readsAllGraphs, Set::add));
     }
   }
 
@@ -86,7 +134,8 @@ record ClusterData(
                 new QuadPages.Stored(), listGraphIds(patterns), isBulk, SAMPLE_ROW_LIMIT),
             patterns.stream().map(ClusterData::findSpan).toList());
     reservePages(pages, memory);
-    pages.forEach(page -> updateMatches(quadsByPattern, page.adds(), Set::add));
+    pages.forEach(
+        page -> updateMatches(quadsByPattern, page.adds(), /* readsAllGraphs= */ false, Set::add));
     SpanSet remainder = SpanSet.of(listRemainingSpans(pages));
     return patterns.stream()
         .filter(pattern -> !remainder.intersect(findSpan(pattern)).isEmpty())
@@ -100,12 +149,17 @@ record ClusterData(
         .toList();
   }
 
+  /** Returns none if a pattern matches all graphs. */
   private static long[] listGraphIds(List<Key> patterns) {
-    return patterns.stream().mapToLong(Key::fourth).sorted().distinct().toArray();
+    long[] graphIds = patterns.stream().mapToLong(Key::fourth).sorted().distinct().toArray();
+    return Longs.contains(graphIds, ReferenceGraphs.ANY_GRAPH) ? new long[0] : graphIds;
   }
 
   /** Returns whether a named graph has no statements but {@code retractions}. */
   boolean isGraphEmpty(long graphId, Set<Key> retractions) {
+    if (isRebased(graphId)) {
+      return selectBaseSnapshot().isGraphEmpty(graphId, retractions);
+    }
     long[] graphIds = {graphId};
     List<Span> spans = graphId < 0 ? List.of() : List.of(createSpan(Keyspace.GSPO, graphId));
     while (!spans.isEmpty()) {
@@ -140,9 +194,15 @@ record ClusterData(
   }
 
   private static void updateMatches(
-      Map<Key, Set<Key>> quadsByPattern, long[] quads, BiConsumer<Set<Key>, Key> update) {
+      Map<Key, Set<Key>> quadsByPattern,
+      long[] quads,
+      boolean readsAllGraphs,
+      BiConsumer<Set<Key>, Key> update) {
     for (Key quad : DataSource.listQuads(quads)) {
-      for (Key pattern : DataSource.listPatterns(quad)) {
+      for (Key pattern :
+          readsAllGraphs
+              ? DataSource.listPatternsOfAllGraphs(quad)
+              : DataSource.listPatterns(quad)) {
         Set<Key> matches = quadsByPattern.get(pattern);
         if (matches != null) {
           update.accept(matches, quad);
@@ -160,6 +220,7 @@ record ClusterData(
             ? new long[] {pattern.first()}
             : new long[] {pattern.first(), pattern.second()};
     return pattern.fourth() == IndexOrder.DEFAULT_GRAPH
+            || pattern.fourth() == ReferenceGraphs.ANY_GRAPH
         ? createSpan(Keyspace.SPO, prefix)
         : createSpan(Keyspace.GSPO, Longs.concat(new long[] {pattern.fourth()}, prefix));
   }

@@ -1,5 +1,6 @@
 package org.nunatak.shacl;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,9 +15,9 @@ import org.nunatak.storage.key.Key;
 /** The statements and terms that a validation reads. Methods block. */
 interface DataSource {
   /**
-   * Adds to each set the quads that match its pattern. A pattern binds the graph, and the subject,
-   * the subject and predicate, or the predicate and object. The quads are reserved in {@code
-   * memory}.
+   * Adds to each set the quads that match its pattern. A pattern binds the graph, unless that is
+   * the wildcard, and the subject, the subject and predicate, or the predicate and object. The
+   * quads are reserved in {@code memory}.
    */
   void readMatches(Map<Key, Set<Key>> quadsByPattern, MemoryAccount memory);
 
@@ -29,6 +30,13 @@ interface DataSource {
         new Key(quad.first(), quad.second(), PatternSet.WILDCARD, quad.fourth()),
         new Key(quad.first(), PatternSet.WILDCARD, PatternSet.WILDCARD, quad.fourth()),
         new Key(PatternSet.WILDCARD, quad.second(), quad.third(), quad.fourth()));
+  }
+
+  /** Like {@link #listPatterns}, and also returns them with the wildcard as their graph. */
+  static Iterable<Key> listPatternsOfAllGraphs(Key quad) {
+    return Iterables.concat(
+        listPatterns(quad),
+        listPatterns(ReferenceGraphs.replaceGraph(quad, ReferenceGraphs.ANY_GRAPH)));
   }
 
   static long[] createGraphPattern(long graphId) {

@@ -16,17 +16,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.shacl.vocabulary.SHACL;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.shacl.ShapeEvaluator.Scope;
 import org.nunatak.shacl.ShapeEvaluator.Verdict;
+import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 
 /**
@@ -68,6 +71,7 @@ final class FocusValidator implements AutoCloseable {
   private final ShapeModel model;
   private final Dependencies dependencies;
   private final @Nullable SampleSource samples;
+  private final boolean hasAllChanges;
   private final Deadline deadline;
   private final MemoryAccount memory;
   private final Set<Visit> knownVisits = new HashSet<>();
@@ -81,6 +85,7 @@ final class FocusValidator implements AutoCloseable {
   private final Set<Focus> validatedFoci = new HashSet<>();
   private final ListMultimap<Key, Key> addsByPattern = ArrayListMultimap.create();
   private final Map<Long, ClassHierarchy> hierarchiesByGraph = new HashMap<>();
+  private final Map<Long, Node> namesByReachedGraph = new HashMap<>();
   private int addCount;
   private boolean addsClassLinks;
   private boolean isWalkComplete;
@@ -88,16 +93,33 @@ final class FocusValidator implements AutoCloseable {
 
   /** {@code samples} is present if the changes are all those of one write to valid data. */
   FocusValidator(ShapeModel model, @Nullable SampleSource samples, Deadline deadline) {
-    this.samples = samples;
+    hasAllChanges = samples != null;
+    // A sample, and the values that the walk has passed, would be those of one graph only.
+    this.samples = model.references.isEmpty() ? samples : null;
     this.model = model;
     this.deadline = deadline;
     dependencies = model.dependencies;
     memory = deadline.getMemory().openChild("SHACL validation");
   }
 
+  /**
+   * Includes the focus nodes, of all data graphs, that a change of a reference graph can
+   * invalidate.
+   */
+  void addReferenceChange(Key quad, boolean isRetraction) {
+    addChange(ReferenceGraphs.replaceGraph(quad, ReferenceGraphs.ANY_GRAPH), isRetraction);
+  }
+
+  /** Returns the name of a data graph that the walk from a reference graph has reached, or null. */
+  @Nullable Node findReachedGraph(long graphId) {
+    return namesByReachedGraph.get(graphId);
+  }
+
   /** Includes the focus nodes that a change of {@code quad} can invalidate. */
   void addChange(Key quad, boolean isRetraction) {
-    if (!isRetraction && addCount++ < PREDICTED_ADD_LIMIT) {
+    if (!isRetraction
+        && quad.fourth() != ReferenceGraphs.ANY_GRAPH
+        && addCount++ < PREDICTED_ADD_LIMIT) {
       DataSource.listPatterns(quad).forEach(pattern -> addsByPattern.put(pattern, quad));
     }
     boolean isClassLink = quad.second() == model.getId(RDFS.Nodes.subClassOf);
@@ -108,11 +130,12 @@ final class FocusValidator implements AutoCloseable {
     forEachTransition(
         quad,
         transition -> {
-          if (!transition.trigger().matchesChange(isRetraction)) {
+          if (!transition.trigger().matchesChange(isRetraction)
+              || (quad.fourth() == ReferenceGraphs.ANY_GRAPH && selectsTarget(transition))) {
             return;
           }
           // A page of a load or of a difference lacks the other retracted links.
-          if (samples != null && !transition.origin().namedClasses.isEmpty()) {
+          if (hasAllChanges && !transition.origin().namedClasses.isEmpty()) {
             memory.reserveBytes(BYTES_PER_VISIT);
             pendingTasks.add(new ClassLink(transition, quad));
           } else if (isRetraction) {
@@ -247,9 +270,14 @@ final class FocusValidator implements AutoCloseable {
   private boolean mayAlterSubclasses(ClassLink link, ShapeEvaluator evaluator) {
     Key quad = link.quad;
     Set<Node> namedClasses = link.transition.origin().namedClasses;
+    // Every data graph sees the links of the reference graphs, and at most those of all graphs.
+    long provingGraphId =
+        quad.fourth() == ReferenceGraphs.ANY_GRAPH
+            ? model.references.graphIds().getLong(0)
+            : quad.fourth();
     if (link.transition.trigger() == Dependencies.Trigger.RETRACTION
         && namedClasses.stream()
-            .allMatch(named -> evaluator.isSubclass(quad.first(), named, quad.fourth()))) {
+            .allMatch(named -> evaluator.isSubclass(quad.first(), named, provingGraphId))) {
       return false;
     }
     // Before the changes, a path to a named class may have gone on through a retracted link.
@@ -265,10 +293,68 @@ final class FocusValidator implements AutoCloseable {
       for (Dependencies.Transition transition : visit.state.incomingTransitions) {
         batch
             .findQuads(visit.nodeId, transition.predicate(), !transition.isInverse(), visit.graphId)
-            .forEach(quad -> followQuad(transition, quad));
+            .forEach(quad -> {
+              if (visit.graphId == ReferenceGraphs.ANY_GRAPH
+                  && model.references.includesGraph(quad.fourth())) {
+                followQuad(
+                    transition, ReferenceGraphs.replaceGraph(quad, ReferenceGraphs.ANY_GRAPH));
+              } else if (visit.graphId != ReferenceGraphs.ANY_GRAPH
+                  || isDataGraph(quad.fourth(), batch)) {
+                followQuad(transition, quad);
+              }
+            });
       }
     }
-    visit.state.shapes.forEach(shape -> validateShape(shape, visit, batch, evaluator, sink));
+    for (Shape shape : visit.state.shapes) {
+      if (visit.graphId == ReferenceGraphs.ANY_GRAPH) {
+        listTargets(shape).forEach(target -> visitTargetGraphs(visit, target, batch));
+      } else {
+        validateShape(shape, visit, batch, evaluator, sink);
+      }
+    }
+  }
+
+  /** Repeats {@code visit} in each data graph that may put its node into {@code target}. */
+  private void visitTargetGraphs(Visit visit, ShapeGraph.Target target, ReadBatch batch) {
+    LongStream graphIds =
+        !target.parameter().equals(SHACL.targetNode)
+            ? batch
+                .findOwnQuads(createTargetPattern(visit.nodeId, target, ReferenceGraphs.ANY_GRAPH))
+                .stream()
+                .mapToLong(Key::fourth)
+            : model
+                .references
+                .listedDataGraphIds()
+                .longStream()
+                .filter(_ -> visit.nodeId == model.getId(target.value()));
+    graphIds
+        .filter(graphId -> isDataGraph(graphId, batch))
+        .forEach(graphId -> addVisit(visit.state, visit.nodeId, graphId));
+  }
+
+  /** Returns false after a miss. */
+  private boolean isDataGraph(long graphId, ReadBatch batch) {
+    GraphScope dataGraphs = model.references.dataGraphs();
+    if (graphId == IndexOrder.DEFAULT_GRAPH) {
+      return dataGraphs.includesDefaultGraph();
+    }
+    Node name =
+        dataGraphs.hasOnlyListedGraphs() ? model.findConstant(graphId) : batch.findNode(graphId);
+    if (name == null || !ShapeContext.includesGraph(dataGraphs, name)) {
+      return false;
+    }
+    namesByReachedGraph.put(graphId, name);
+    return true;
+  }
+
+  /** Returns the statements that can put a node into {@code target}, which is no sh:targetNode. */
+  private Key createTargetPattern(long nodeId, ShapeGraph.Target target, long graphId) {
+    return ReadBatch.createPattern(
+        model,
+        nodeId,
+        target.parameter().equals(SHACL.targetClass) ? RDF.Nodes.type : target.value(),
+        target.parameter().equals(SHACL.targetObjectsOf),
+        graphId);
   }
 
   private void validateShape(
@@ -349,13 +435,7 @@ final class FocusValidator implements AutoCloseable {
     }
     boolean isClass = target.parameter().equals(SHACL.targetClass);
     SampleSource.Sample sample =
-        batch.findSample(
-            ReadBatch.createPattern(
-                model,
-                large.nodeId,
-                isClass ? RDF.Nodes.type : target.value(),
-                target.parameter().equals(SHACL.targetObjectsOf),
-                large.graphId));
+        batch.findSample(createTargetPattern(large.nodeId, target, large.graphId));
     for (Key quad : sample == null ? Set.<Key>of() : sample.keptQuads()) {
       if (!isClass
           || quad.third() == model.getId(target.value())
@@ -374,11 +454,9 @@ final class FocusValidator implements AutoCloseable {
       return visit.nodeId == model.getId(target.value());
     }
     if (target.parameter().equals(SHACL.targetClass)) {
-      return evaluator.isInstance(visit.nodeId, target.value(), visit.graphId);
+      return evaluator.isTargetInstance(visit.nodeId, target.value(), visit.graphId);
     }
-    boolean isInverse = target.parameter().equals(SHACL.targetObjectsOf);
-    return batch.hasQuads(
-        ReadBatch.createPattern(model, visit.nodeId, target.value(), isInverse, visit.graphId));
+    return batch.hasQuads(createTargetPattern(visit.nodeId, target, visit.graphId));
   }
 
   @Override

@@ -1,10 +1,8 @@
 package org.nunatak.shacl;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.commit.ShapeChecker;
@@ -71,23 +69,15 @@ final class LoadChecker {
           StoreException.Code.CONFLICT,
           "a replaced graph and the bound shapes were both changed during the load");
     }
+    // The first step needs the correction of its own position.
     if (validation == null
+        || !validation.hasReachedPosition(0)
         || !rules.bindings().equals(validatedBindings)
         || isRebased != (rebasedCheck != null)) {
       closeValidation();
       LongValidation newValidation =
           new LongValidation(context, rules.bindings(), load, readableGraphs, deadline);
-      if (rebasedCheck != null) {
-        // The correction inverts all changes after the base snapshot, but only in these graphs.
-        LongPredicate isReplaced =
-            graphId -> Arrays.binarySearch(rebasedCheck.replacedGraphIds(), graphId) >= 0;
-        try (LongValidation baseValidation =
-            new LongValidation(context, rules.bindings(), load, readableGraphs, deadline)) {
-          baseValidation.setGraphFilter(isReplaced);
-          baseValidation.runStep(rebasedCheck.baseSnapshot());
-        }
-        newValidation.setGraphFilter(isReplaced.negate());
-      }
+      newValidation.setRebasedCheck(rebasedCheck);
       validation = newValidation;
       validatedBindings = rules.bindings();
       isRebased = rebasedCheck != null;

@@ -7,9 +7,9 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.bulk.BulkCommits.RetractionCheck;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.Snapshot;
 import org.nunatak.gateway.snapshot.SnapshotService;
@@ -42,7 +42,7 @@ final class LongValidation implements AutoCloseable {
   private final GraphScope readableGraphs;
   private final Deadline deadline;
   private long[] graphPatterns = PatternSet.createUniversalPattern();
-  private LongPredicate graphFilter = _ -> true;
+  private @Nullable RetractionCheck rebasedCheck;
   private @Nullable Transaction transaction;
   private @Nullable Snapshot validatedSnapshot;
 
@@ -68,9 +68,12 @@ final class LongValidation implements AutoCloseable {
     validatedSnapshot = Futures.await(context.gateway.openPeerSnapshot(position));
   }
 
-  /** Restricts all steps to the graph IDs that {@code filter} accepts. Must precede the first. */
-  void setGraphFilter(LongPredicate filter) {
-    graphFilter = filter;
+  /**
+   * Marks the load as rebased, with its correction at the position of the first step. Must precede
+   * that step.
+   */
+  void setRebasedCheck(@Nullable RetractionCheck check) {
+    rebasedCheck = check;
   }
 
   /** Returns whether a step has succeeded at {@code position} or later. */
@@ -140,14 +143,15 @@ final class LongValidation implements AutoCloseable {
   private void validateSnapshot(@Nullable Snapshot previous, Snapshot snapshot) {
     ShapeReport report = ShapeReport.createForWrite(readableGraphs);
     ClusterData data =
-        new ClusterData(context.gateway, snapshot.getTimestamp(), load, true, deadline);
+        new ClusterData(
+            context.gateway, snapshot.getTimestamp(), load, rebasedCheck, true, deadline);
     try (MemoryAccount memory = deadline.getMemory().openChild("SHACL validation")) {
       TransactionData changedData =
           transaction == null
               ? null
               : new TransactionData(data, transaction, null, models.values(), memory);
       if (changedData != null) {
-        graphPatterns = changedData.listGraphPatterns();
+        graphPatterns = addAllReadGraphs(changedData.listGraphPatterns());
       }
       ParallelScan scan =
           new ParallelScan(
@@ -155,7 +159,6 @@ final class LongValidation implements AutoCloseable {
               models,
               data,
               changedData,
-              graphFilter,
               report,
               () ->
                   Stream.concat(Stream.ofNullable(previous), Stream.of(snapshot))
@@ -163,7 +166,9 @@ final class LongValidation implements AutoCloseable {
       if (previous == null && load == null) {
         scan.validateSnapshot();
       } else if (previous == null) {
-        graphPatterns = scan.validateLoad(requireNonNull(load).loadId());
+        graphPatterns = scan.validateLoad(requireNonNull(load));
+        // A later correction may restore any statement of the replaced graphs.
+        graphPatterns = rebasedCheck == null ? graphPatterns : addAllReadGraphs(graphPatterns);
       } else if (graphPatterns.length > 0) {
         scan.validateDifference(previous.getTimestamp(), graphPatterns);
       }
@@ -172,6 +177,16 @@ final class LongValidation implements AutoCloseable {
         load == null && transaction == null
             ? "the stored data violates the shapes, so they were not bound"
             : "the changes violate the bound shapes");
+  }
+
+  /** Adds all graphs of the bindings that have reference graphs. */
+  private long[] addAllReadGraphs(long[] patterns) {
+    PatternSet allPatterns = PatternSet.createScope().addPatterns(patterns);
+    models
+        .values()
+        .forEach(
+            model -> model.references.addReadGraphs(allPatterns, /* isReferenceChanged= */ true));
+    return allPatterns.toArray();
   }
 
   @Override

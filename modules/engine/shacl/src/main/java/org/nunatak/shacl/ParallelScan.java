@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Placeholders;
 import org.nunatak.protocol.ShapeRules;
@@ -55,7 +55,6 @@ final class ParallelScan {
   /** If present, the state in which the focus nodes are validated, instead of {@link #data}. */
   private final @Nullable TransactionData changedData;
 
-  private final LongPredicate graphFilter;
   private final ShapeReport report;
   private final Deadline deadline;
   private final Runnable progressListener;
@@ -69,14 +68,13 @@ final class ParallelScan {
       Map<ShapeRules.Binding, ShapeModel> models,
       ClusterData data,
       @Nullable TransactionData changedData,
-      LongPredicate graphFilter,
       ShapeReport report,
       Runnable progressListener) {
     this.context = context;
     this.models = models;
     this.data = data;
     this.changedData = changedData;
-    this.graphFilter = graphFilter;
+
     this.report = report;
     this.progressListener = progressListener;
     deadline = data.deadline();
@@ -90,18 +88,24 @@ final class ParallelScan {
         listPredicateSpans(
             models.values().stream()
                 .flatMapToLong(model -> model.streamPredicateIds(FocusValidator::selectsTarget))),
-        listNamedGraphSpans());
+        listNamedGraphSpans(/* includesReferences= */ false));
   }
 
   /**
    * Validates the focus nodes that the load affects, and returns patterns that cover its bound
    * graphs.
    */
-  long[] validateLoad(long loadId) {
+  long[] validateLoad(LogRecord.Publish load) {
+    QuadPages.Source source = new QuadPages.Staged(load.loadId());
+    if (load.correction() != null) {
+      validatePage(
+          source,
+          new QuadPages.Page(load.correction().adds(), load.correction().retractions(), List.of()));
+    }
     scanBoundGraphs(
-        new QuadPages.Staged(loadId),
+        source,
         data.selectStagedSpans(List.of(Span.ofAll(Keyspace.SPO))),
-        data.selectStagedSpans(listNamedGraphSpans()));
+        data.selectStagedSpans(listNamedGraphSpans(/* includesReferences= */ true)));
     synchronized (scannedGraphs) {
       return scannedGraphs.toArray();
     }
@@ -121,7 +125,7 @@ final class ParallelScan {
             ? List.of(Span.ofAll(Keyspace.SPO))
             : List.of(),
         includesAll
-            ? listNamedGraphSpans()
+            ? listNamedGraphSpans(/* includesReferences= */ true)
             : Arrays.stream(graphIds)
                 .mapToObj(id -> ClusterData.createSpan(Keyspace.GSPO, id))
                 .toList());
@@ -129,10 +133,18 @@ final class ParallelScan {
 
   private void scanBoundGraphs(
       QuadPages.Source source, List<Span> defaultGraphSpans, List<Span> namedGraphSpans) {
-    if (models.keySet().stream().anyMatch(binding -> ShapeContext.isBound(binding, null))) {
+    if (isScanned(source, null)) {
       scanSpans(source, DEFAULT_GRAPH, defaultGraphSpans);
     }
     scanSpans(source, ALL_GRAPHS, namedGraphSpans);
+  }
+
+  private boolean isScanned(QuadPages.Source source, @Nullable Node graphName) {
+    return models.keySet().stream()
+        .anyMatch(binding ->
+            source instanceof QuadPages.Stored
+                ? ShapeContext.isBound(binding, graphName)
+                : ShapeContext.isRead(binding, graphName));
   }
 
   /** A target node is a focus node even in an empty graph. */
@@ -148,8 +160,7 @@ final class ParallelScan {
           Map.of(),
           PatternSet.createScope(),
           (focus, results) ->
-              report.addResults(
-                  binding.shapesIri(), graphNames.get(focus.graphId()), focus, results));
+              report.addResults(binding, graphNames.get(focus.graphId()), focus, results));
     }
   }
 
@@ -168,14 +179,18 @@ final class ParallelScan {
                 names::get));
   }
 
-  private List<Span> listNamedGraphSpans() {
-    return models.keySet().stream()
-        .flatMap(binding ->
-            binding.dataGraphs().includesAll() || !binding.dataGraphs().prefixes().isEmpty()
-                ? Stream.of(Span.ofAll(Keyspace.GSPO))
-                : findListedGraphs(binding).keySet().stream()
-                    .filter(id -> id > 0)
-                    .map(id -> ClusterData.createSpan(Keyspace.GSPO, id)))
+  private List<Span> listNamedGraphSpans(boolean includesReferences) {
+    if (!models.keySet().stream().allMatch(binding -> binding.dataGraphs().hasOnlyListedGraphs())) {
+      return List.of(Span.ofAll(Keyspace.GSPO));
+    }
+    return Stream.concat(
+            models.keySet().stream()
+                .flatMap(binding -> findListedGraphs(binding).keySet().stream()),
+            models.values().stream()
+                .filter(_ -> includesReferences)
+                .flatMap(model -> model.references.graphIds().longStream().boxed()))
+        .filter(id -> id > 0)
+        .map(id -> ClusterData.createSpan(Keyspace.GSPO, id))
         .toList();
   }
 
@@ -216,7 +231,7 @@ final class ParallelScan {
         for (QuadPages.Page page : data.readPages(source, graphIds, nextSpans)) {
           progressListener.run();
           page.remainingSpans()
-              .forEach(span -> skipUnboundGraph(span).ifPresent(pendingSpans::addFirst));
+              .forEach(span -> skipUnboundGraph(source, span).ifPresent(pendingSpans::addFirst));
           deadline.acquirePermits(workers, 1);
           executor.execute(() -> {
             try {
@@ -239,14 +254,14 @@ final class ParallelScan {
   /**
    * Returns {@code span} without the rest of the graph in which it starts, unless that is bound.
    */
-  private Optional<Span> skipUnboundGraph(Span span) {
+  private Optional<Span> skipUnboundGraph(QuadPages.Source source, Span span) {
     Key start = span.getStart();
     // Only a key with an object is that of a statement.
     if (span.keyspace() != Keyspace.GSPO || start.fourth() == 0) {
       return Optional.of(span);
     }
     Node name = context.readGraphNames(LongStream.of(start.first()), data).get(start.first());
-    if (models.keySet().stream().anyMatch(binding -> ShapeContext.isBound(binding, name))) {
+    if (isScanned(source, name)) {
       return Optional.of(span);
     }
     Key nextGraph = new Key(start.first() + 1, 0, 0, 0);
@@ -261,15 +276,16 @@ final class ParallelScan {
         : data.isGraphEmpty(graphId, Set.of());
   }
 
-  private List<Key> listValidatedQuads(long[] quads) {
+  /** The correction of a rebased load inverts every commit to its graphs. */
+  private List<Key> listValidatedQuads(QuadPages.Source source, long[] quads) {
     return DataSource.listQuads(quads).stream()
-        .filter(quad -> graphFilter.test(quad.fourth()))
+        .filter(quad -> !(source instanceof QuadPages.Changed && data.isRebased(quad.fourth())))
         .toList();
   }
 
   private void validatePage(QuadPages.Source source, QuadPages.Page page) {
-    List<Key> adds = listValidatedQuads(page.adds());
-    List<Key> retractions = listValidatedQuads(page.retractions());
+    List<Key> adds = listValidatedQuads(source, page.adds());
+    List<Key> retractions = listValidatedQuads(source, page.retractions());
     Changes changes =
         new Changes(
             adds,
@@ -280,12 +296,17 @@ final class ParallelScan {
             null);
     models.forEach((binding, model) -> {
       Set<Long> graphIds = changes.findBoundGraphIds(binding);
+      boolean isReferenceChanged = changes.includesReferences(model.references);
+      if (graphIds.isEmpty() && !isReferenceChanged) {
+        return;
+      }
       synchronized (scannedGraphs) {
         graphIds.forEach(
             graphId -> scannedGraphs.addPattern(DataSource.createGraphPattern(graphId), 0));
+        model.references.addReadGraphs(scannedGraphs, isReferenceChanged);
       }
       // Commits may be waiting for the validation of a difference.
-      if (!graphIds.isEmpty() && !(source instanceof QuadPages.Changed)) {
+      if (!(source instanceof QuadPages.Changed)) {
         context
             .gateway
             .getBackgroundScheduler()

@@ -116,7 +116,22 @@ final class ReadBatch {
     return findQuads(createPattern(model, nodeId, predicate, isInverse, graphId));
   }
 
+  /** Includes the matches in the reference graphs, as quads of the pattern's graph. */
   Collection<Key> findQuads(Key pattern) {
+    Collection<Key> ownQuads = findOwnQuads(pattern);
+    if (model.references.isEmpty() || pattern.fourth() == ReferenceGraphs.ANY_GRAPH) {
+      return ownQuads;
+    }
+    Set<Key> quads = new HashSet<>(ownQuads);
+    for (long graphId : model.references.graphIds()) {
+      findOwnQuads(ReferenceGraphs.replaceGraph(pattern, graphId))
+          .forEach(quad -> quads.add(ReferenceGraphs.replaceGraph(quad, pattern.fourth())));
+    }
+    return quads;
+  }
+
+  /** Like {@link #findQuads}, without the reference graphs. */
+  Collection<Key> findOwnQuads(Key pattern) {
     deadline.checkActive();
     readSet.addPattern(pattern.toArray(), 0);
     Set<Key> quads = quadsByPattern.get(pattern);
@@ -149,7 +164,10 @@ final class ReadBatch {
     readSet.addPattern(quad.toArray(), 0);
   }
 
-  /** Returns whether {@code pattern} has a match. With samples, that depends on only one. */
+  /**
+   * Returns whether {@code pattern} has a match in its own graph. With samples, that depends on
+   * only one.
+   */
   boolean hasQuads(Key pattern) {
     if (samples != null) {
       if (!addsByPattern.get(pattern).isEmpty()) {
@@ -164,7 +182,7 @@ final class ReadBatch {
         return true;
       }
     }
-    return !findQuads(pattern).isEmpty();
+    return !findOwnQuads(pattern).isEmpty();
   }
 
   private void requestPattern(Key pattern) {
@@ -179,7 +197,9 @@ final class ReadBatch {
     if (!hasPrefetchedHierarchy && pattern.second() == model.getId(RDF.Nodes.type)) {
       hasPrefetchedHierarchy = true;
       model.listHierarchyPatterns().stream()
-          .filter(other -> other.fourth() == pattern.fourth() && !quadsByPattern.containsKey(other))
+          .filter(other ->
+              (other.fourth() == pattern.fourth() || model.references.includesGraph(other.fourth()))
+                  && !quadsByPattern.containsKey(other))
           .forEach(missedPatterns::add);
     }
   }

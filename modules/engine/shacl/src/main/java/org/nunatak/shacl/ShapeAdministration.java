@@ -31,6 +31,9 @@ public final class ShapeAdministration {
 
   private static final long SHAPES_MEMORY_LIMIT = 32L * BINDING_BYTE_LIMIT;
 
+  /** A validation makes each lookup in every one of them. */
+  private static final int REFERENCE_GRAPH_LIMIT = 16;
+
   private final ShapeContext context;
   private final Gateway gateway;
 
@@ -61,9 +64,30 @@ public final class ShapeAdministration {
    * Copies the graph {@code shapesIri}, or throws {@code INVALID_INPUT} if it has no usable shapes.
    */
   public ShapeRules.Binding createBinding(
-      String shapesIri, GraphScope dataGraphs, Snapshot snapshot, Deadline deadline) {
+      String shapesIri,
+      GraphScope dataGraphs,
+      GraphScope referenceGraphs,
+      Snapshot snapshot,
+      Deadline deadline) {
+    if (!referenceGraphs.hasOnlyListedGraphs()
+        || referenceGraphs.iris().size() > REFERENCE_GRAPH_LIMIT) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "expected at most %d reference graphs, each an IRI or default"
+              .formatted(REFERENCE_GRAPH_LIMIT));
+    }
+    if (!referenceGraphs.isEmpty()
+        && gateway.getTransport().getClusterVersion().getActiveVersion() < 6) {
+      throw new StoreException(
+          StoreException.Code.INVALID_INPUT,
+          "reference graphs need cluster version 6; finalize the upgrade first");
+    }
     ShapeRules.Binding binding =
-        new ShapeRules.Binding(shapesIri, dataGraphs, readTurtle(shapesIri, snapshot, deadline));
+        new ShapeRules.Binding(
+            shapesIri,
+            dataGraphs,
+            readTurtle(shapesIri, snapshot, deadline),
+            referenceGraphs.isEmpty() ? null : referenceGraphs);
     checkSize(List.of(binding));
     if (getWellFormedModel(binding, deadline).targetsByShape.isEmpty()) {
       throw ShapeSyntax.createRefusal("the graph <" + shapesIri + "> has no shape with a target");
@@ -117,9 +141,8 @@ public final class ShapeAdministration {
     new ParallelScan(
             context,
             Maps.toMap(bindings, binding -> getWellFormedModel(binding, deadline)),
-            new ClusterData(gateway, snapshot.getTimestamp(), null, true, deadline),
+            new ClusterData(gateway, snapshot.getTimestamp(), true, deadline),
             null,
-            _ -> true,
             report,
             snapshot::renewPin)
         .validateSnapshot();
@@ -143,7 +166,7 @@ public final class ShapeAdministration {
   }
 
   private String readTurtle(String graphIri, Snapshot snapshot, Deadline deadline) {
-    ClusterData data = new ClusterData(gateway, snapshot.getTimestamp(), null, true, deadline);
+    ClusterData data = new ClusterData(gateway, snapshot.getTimestamp(), true, deadline);
     long[] graphIds =
         Futures.await(
             gateway

@@ -22,18 +22,18 @@ final class ShapeContext {
   private static final int GRAPH_NAME_CACHE_BYTES = 1 << 20;
 
   final Gateway gateway;
-  private final AccountedCache<String, ShapeModel> modelsByTurtle;
+  private final AccountedCache<ShapeRules.Binding, ShapeModel> modelsByBinding;
   private final AccountedCache<Long, Node> graphNamesById;
 
   ShapeContext(Gateway gateway) {
     this.gateway = gateway;
     NodeMemory memory = gateway.getMemory();
-    modelsByTurtle =
+    modelsByBinding =
         new AccountedCache<>(
             memory,
             "SHACL shapes",
             memory.getHeapBytes() / 8,
-            (turtle, _) -> (long) turtle.length() * MODEL_BYTES_PER_CHARACTER);
+            (binding, _) -> (long) binding.shapesTurtle().length() * MODEL_BYTES_PER_CHARACTER);
     graphNamesById =
         new AccountedCache<>(
             memory,
@@ -49,11 +49,13 @@ final class ShapeContext {
 
   /** Blocks. Throws {@code INVALID_INPUT} for shapes that are not supported. */
   ShapeModel getModel(ShapeRules.Binding binding, Deadline deadline) {
-    return modelsByTurtle.getValue(
-        binding.shapesTurtle(),
+    return modelsByBinding.getValue(
+        binding,
         () ->
             new ShapeModel(
                 ShapeTurtle.parseTriples(binding.shapesTurtle()),
+                binding.dataGraphs(),
+                binding.getReferenceGraphs(),
                 new RequestDictionary(gateway.getTermResolver(), deadline)::internTerms));
   }
 
@@ -90,7 +92,15 @@ final class ShapeContext {
 
   /** A null {@code graphName} is the default graph. */
   static boolean isBound(ShapeRules.Binding binding, @Nullable Node graphName) {
-    GraphScope scope = binding.dataGraphs();
+    return includesGraph(binding.dataGraphs(), graphName);
+  }
+
+  /** Returns whether a change of the graph can violate {@code binding}. */
+  static boolean isRead(ShapeRules.Binding binding, @Nullable Node graphName) {
+    return isBound(binding, graphName) || includesGraph(binding.getReferenceGraphs(), graphName);
+  }
+
+  static boolean includesGraph(GraphScope scope, @Nullable Node graphName) {
     return graphName == null
         ? scope.includesDefaultGraph()
         : graphName.isURI() ? scope.includesGraph(graphName.getURI()) : scope.includesAll();

@@ -136,7 +136,15 @@ final class ShapeEvaluator {
             .listResults(new Evaluation(shape, nodeId, graphId, scope));
   }
 
-  boolean isInstance(long nodeId, Node classNode, long graphId) {
+  /** A type in a reference graph makes no node a target, but a superclass there does. */
+  boolean isTargetInstance(long nodeId, Node classNode, long graphId) {
+    return batch
+        .findOwnQuads(ReadBatch.createPattern(model, nodeId, RDF.Nodes.type, false, graphId))
+        .stream()
+        .anyMatch(quad -> isSubclass(quad.third(), classNode, graphId));
+  }
+
+  private boolean isInstance(long nodeId, Node classNode, long graphId) {
     return batch.findQuads(nodeId, RDF.Nodes.type, false, graphId).stream()
         .anyMatch(quad -> isSubclass(quad.third(), classNode, graphId));
   }

@@ -21,6 +21,7 @@ import org.apache.jena.shacl.vocabulary.SHACL;
 import org.apache.jena.vocabulary.RDF;
 import org.apache.jena.vocabulary.RDFS;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -36,6 +37,7 @@ final class ShapeModel {
   final Map<Shape, List<ShapeGraph.Target>> targetsByShape = new LinkedHashMap<>();
   private final List<String> defects;
   final Dependencies dependencies;
+  final ReferenceGraphs references;
   private final Map<Node, Long> idsByConstant = new HashMap<>();
   private final Long2ObjectMap<Node> constantsById = new Long2ObjectOpenHashMap<>();
 
@@ -43,7 +45,11 @@ final class ShapeModel {
   private final Set<Key> hierarchyPatterns = new LinkedHashSet<>();
 
   /** Throws {@code INVALID_INPUT} for shapes that cannot be evaluated. */
-  ShapeModel(List<Triple> triples, Function<TermBatch, long[]> internTerms) {
+  ShapeModel(
+      List<Triple> triples,
+      GraphScope dataGraphs,
+      GraphScope referenceGraphs,
+      Function<TermBatch, long[]> internTerms) {
     ShapeGraph graph = new ShapeGraph(GraphMemFactory.createDefaultGraphSameTerm());
     triples.forEach(graph.statements()::add);
     try {
@@ -57,6 +63,13 @@ final class ShapeModel {
     }
     Set<Node> constants = new LinkedHashSet<>(List.of(RDF.Nodes.type, RDFS.Nodes.subClassOf));
     constants.addAll(dependencies.targetClasses);
+    constants.addAll(ReferenceGraphs.listNames(dataGraphs, referenceGraphs));
+    if (!referenceGraphs.isEmpty()
+        && !dataGraphs.hasOnlyListedGraphs()
+        && !dependencies.statesByTargetNode.isEmpty()) {
+      throw ShapeSyntax.createRefusal(
+          "with reference graphs, sh:targetNode needs data graphs that are listed without a prefix");
+    }
     triples.stream()
         .filter(triple ->
             triple.getObject().isURI()
@@ -69,6 +82,7 @@ final class ShapeModel {
       idsByConstant.put(constant, id);
       constantsById.put(id, constant);
     }
+    references = ReferenceGraphs.resolveGraphs(dataGraphs, referenceGraphs, this::getId);
   }
 
   /** Throws {@code INVALID_INPUT} if the validation ignores a part of the shapes. */

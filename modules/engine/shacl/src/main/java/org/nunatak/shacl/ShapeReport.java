@@ -22,6 +22,7 @@ import org.apache.jena.sparql.path.P_ZeroOrOne;
 import org.apache.jena.sparql.path.Path;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.GraphScope;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.term.TermNodes;
@@ -75,7 +76,7 @@ public final class ShapeReport {
    * @param graphName null for the default graph
    */
   synchronized boolean addResults(
-      String shapesIri,
+      ShapeRules.Binding binding,
       @Nullable Node graphName,
       FocusValidator.Focus focus,
       ShapeEvaluator.Results entries) {
@@ -83,8 +84,10 @@ public final class ShapeReport {
       entries.listResults(
           includesWarnings,
           entry -> {
-            if (!readableGraphs.includesGraph(shapesIri)) {
-              // Every part of a result, even its focus node, may be a term of the shapes graph.
+            if (!readableGraphs.includesGraph(binding.shapesIri())
+                || !readableGraphs.includesScope(binding.getReferenceGraphs())
+                || !ShapeContext.includesGraph(readableGraphs, graphName)) {
+              // Every part of a result, even its focus node, may be a term of any of these graphs.
               hasHiddenResults = true;
               return false;
             }
@@ -145,7 +148,7 @@ public final class ShapeReport {
             .collect(Collectors.joining())
         + " .\n"
         + (hasHiddenResults
-            ? "# the results of a shapes graph that this user may not read are omitted\n"
+            ? "# the results that involve a graph that this user may not read are omitted\n"
             : results.size() >= resultLimit
                 ? "# the validation stopped after " + resultLimit + " results\n"
                 : "");

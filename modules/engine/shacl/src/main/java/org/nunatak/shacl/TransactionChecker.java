@@ -168,13 +168,13 @@ final class TransactionChecker implements ShapeChecker {
             : context.findCachedGraphName(graphId);
     boolean isUnknown = name == null && graphId != IndexOrder.DEFAULT_GRAPH;
     return rules.bindings().stream()
-        .anyMatch(binding -> isUnknown || ShapeContext.isBound(binding, name));
+        .anyMatch(binding -> isUnknown || ShapeContext.isRead(binding, name));
   }
 
   private Submission.ShapeCheck validateAt(
       ShapeRules rules, long position, @Nullable EarlyLookup lookup) {
     Duration remainingAtStart = deadline.getRemaining();
-    ClusterData base = new ClusterData(context.gateway, position, null, false, deadline);
+    ClusterData base = new ClusterData(context.gateway, position, false, deadline);
     Map<Long, Node> graphNames = context.readGraphNames(streamGraphIds(), base);
     streamGraphIds()
         .filter(id -> id < 0)
@@ -182,7 +182,7 @@ final class TransactionChecker implements ShapeChecker {
             id -> graphNames.put(id, transaction.terms().getNode(Placeholders.getTermIndex(id))));
     Map<ShapeRules.Binding, ShapeModel> models = new LinkedHashMap<>();
     for (ShapeRules.Binding binding : rules.bindings()) {
-      if (streamGraphIds().anyMatch(id -> ShapeContext.isBound(binding, graphNames.get(id)))) {
+      if (streamGraphIds().anyMatch(id -> ShapeContext.isRead(binding, graphNames.get(id)))) {
         models.put(binding, context.getModel(binding, deadline));
       }
     }

@@ -69,8 +69,10 @@ final class TransactionData implements DataSource, SampleSource {
         new LinkedHashSet<>(
             DataSource.listQuads(Placeholders.resolve(transaction.retractions(), ids)));
     retractions.removeAll(adds);
-    adds.forEach(
-        quad -> DataSource.listPatterns(quad).forEach(pattern -> addsByPattern.put(pattern, quad)));
+    boolean readsAllGraphs = models.stream().anyMatch(model -> !model.references.isEmpty());
+    adds.forEach(quad ->
+        (readsAllGraphs ? DataSource.listPatternsOfAllGraphs(quad) : DataSource.listPatterns(quad))
+            .forEach(pattern -> addsByPattern.put(pattern, quad)));
   }
 
   /**

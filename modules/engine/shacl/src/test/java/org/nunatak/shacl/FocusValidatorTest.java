@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,18 +15,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.Node;
+import org.apache.jena.graph.NodeFactory;
 import org.apache.jena.shacl.Shapes;
 import org.apache.jena.shacl.engine.ValidationContext;
 import org.apache.jena.shacl.parser.Shape;
 import org.apache.jena.shacl.validation.VLib;
+import org.apache.jena.vocabulary.RDFS;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
@@ -77,6 +84,128 @@ class FocusValidatorTest {
       }
     }
     assertThat(newViolationCount).isGreaterThan(SEED_COUNT);
+  }
+
+  /** Changes hit data graphs, reference graphs, one that is both, and one that is neither. */
+  @Test
+  void findsTheNewViolationsAcrossGraphs() {
+    int referenceViolationCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Random random = new Random(seed);
+      MemoryData data = new MemoryData();
+      String shapes = generateTargetedShape(":S1", random) + generateTargetedShape(":S2", random);
+      List<String> iris = List.of("urn:data:own", "urn:data:both", "urn:reference", "urn:other");
+      List<Long> graphIds =
+          Stream.concat(
+                  Stream.of(0L),
+                  iris.stream().map(iri -> data.internNode(NodeFactory.createURI(iri))))
+              .toList();
+      List<Long> dataGraphIds = graphIds.subList(0, 3);
+      List<Long> referenceIds = graphIds.subList(2, 4);
+      ShapeModel model =
+          data.createModel(
+              shapes,
+              shapes.contains("targetNode")
+                  ? new GraphScope(false, true, iris.subList(0, 2), List.of())
+                  : new GraphScope(false, true, List.of(), List.of("urn:data:")),
+              new GraphScope(false, false, iris.subList(1, 3), List.of()));
+      Shapes shapesGraph = JenaShapes.parseShapes(MemoryData.parseTriples(shapes));
+      IntFunction<List<Key>> generator =
+          count ->
+              generateQuads(data, count, random).stream()
+                  .map(quad ->
+                      ReferenceGraphs.replaceGraph(
+                          quad, graphIds.get(random.nextInt(graphIds.size()))))
+                  .toList();
+      data.quads.addAll(generator.apply(35));
+
+      for (int step = 0; step < 10; step++) {
+        String description = "seed=%d step=%d %s".formatted(seed, step, shapes);
+        Set<FocusValidator.Focus> before =
+            validateUnions(shapesGraph, data, dataGraphIds, referenceIds);
+        boolean changesOnlyReferences = random.nextBoolean();
+        Predicate<Key> isChanged =
+            quad -> !changesOnlyReferences || referenceIds.contains(quad.fourth());
+        List<Key> adds = generator.apply(random.nextInt(10)).stream().filter(isChanged).toList();
+        List<Key> retractions =
+            data.quads.stream()
+                .filter(
+                    quad -> random.nextInt(8) == 0 && isChanged.test(quad) && !adds.contains(quad))
+                .toList();
+        Set<Key> baseQuads = new LinkedHashSet<>(data.quads);
+        data.quads.addAll(adds);
+        retractions.forEach(data.quads::remove);
+        Set<FocusValidator.Focus> after =
+            validateUnions(shapesGraph, data, dataGraphIds, referenceIds);
+        // A page of a load has no samples.
+        SampleSource samples = step % 2 == 0 ? null : data.createSamples(baseQuads, adds, 1);
+        Function<PatternSet, Set<FocusValidator.Focus>> validation =
+            readSet -> {
+              Set<FocusValidator.Focus> found = new HashSet<>();
+              Deadline deadline = Deadline.createUnlimited();
+              try (MemoryAccount _ = deadline.getMemory();
+                  FocusValidator validator = new FocusValidator(model, samples, deadline)) {
+                for (Key quad : Iterables.concat(adds, retractions)) {
+                  if (dataGraphIds.contains(quad.fourth())) {
+                    validator.addChange(quad, !adds.contains(quad));
+                  }
+                  if (referenceIds.contains(quad.fourth())) {
+                    validator.addReferenceChange(quad, !adds.contains(quad));
+                  }
+                }
+                validator.validateNodes(
+                    data,
+                    Map.of(),
+                    readSet,
+                    (focus, _) -> {
+                      found.add(focus);
+                      return true;
+                    });
+              }
+              return found;
+            };
+
+        PatternSet readSet = new PatternSet(Integer.MAX_VALUE);
+        Set<FocusValidator.Focus> found = validation.apply(readSet);
+
+        assertThat(found)
+            .as(description)
+            .containsAll(Sets.difference(after, before))
+            .isSubsetOf(after);
+        referenceViolationCount +=
+            (int)
+                Sets.difference(after, before).stream()
+                    .filter(focus ->
+                        Stream.concat(adds.stream(), retractions.stream())
+                            .noneMatch(quad -> quad.fourth() == focus.graphId()))
+                    .count();
+        List<Key> unread =
+            generator.apply(15).stream()
+                .filter(quad -> !readSet.coversPattern(quad.toArray(), 0))
+                .toList();
+        toggleQuads(data, unread);
+        assertThat(validation.apply(new PatternSet(1))).as(description).isEqualTo(found);
+        toggleQuads(data, unread);
+      }
+    }
+    assertThat(referenceViolationCount).isGreaterThan(SEED_COUNT / 3);
+  }
+
+  /** Finds the targets in each data graph, with the superclasses of its union. */
+  private static Set<FocusValidator.Focus> validateUnions(
+      Shapes shapes, MemoryData data, List<Long> dataGraphIds, List<Long> referenceIds) {
+    long subclassId = data.internNode(RDFS.Nodes.subClassOf);
+    Set<FocusValidator.Focus> invalid = new HashSet<>();
+    for (long graphId : dataGraphIds) {
+      Graph union =
+          data.copyGraph(quad -> quad.fourth() == graphId || referenceIds.contains(quad.fourth()));
+      Graph targets =
+          data.copyGraph(quad ->
+              quad.fourth() == graphId
+                  || (referenceIds.contains(quad.fourth()) && quad.second() == subclassId));
+      invalid.addAll(validateFully(shapes, data, targets, union, graphId));
+    }
+    return invalid;
   }
 
   /**
@@ -272,13 +401,19 @@ class FocusValidatorTest {
 
   private static Set<FocusValidator.Focus> validateFully(Shapes shapes, MemoryData data) {
     Graph graph = data.copyGraph();
+    return validateFully(shapes, data, graph, graph, 0);
+  }
+
+  private static Set<FocusValidator.Focus> validateFully(
+      Shapes shapes, MemoryData data, Graph targets, Graph graph, long graphId) {
     Set<FocusValidator.Focus> invalid = new HashSet<>();
     for (Shape shape : shapes.getTargetShapes()) {
-      for (Node node : VLib.focusNodes(graph, shape)) {
+      for (Node node : VLib.focusNodes(targets, shape)) {
         ValidationContext context = ValidationContext.create(shapes, graph);
         VLib.validateShape(context, graph, shape, node);
         if (context.hasViolation()) {
-          invalid.add(new FocusValidator.Focus(shape.getShapeNode(), data.internNode(node), 0));
+          invalid.add(
+              new FocusValidator.Focus(shape.getShapeNode(), data.internNode(node), graphId));
         }
       }
     }

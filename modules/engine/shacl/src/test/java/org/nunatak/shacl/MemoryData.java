@@ -24,11 +24,12 @@ import org.apache.jena.vocabulary.RDFS;
 import org.apache.jena.vocabulary.XSD;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.ShapeRules;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.key.Key;
 
-/** A default graph on the heap, which counts the rounds of its reads. */
+/** Graphs on the heap, which counts the rounds of its reads. */
 final class MemoryData implements DataSource {
   final Set<Key> quads = new LinkedHashSet<>();
   int roundCount;
@@ -45,8 +46,14 @@ final class MemoryData implements DataSource {
   }
 
   ShapeModel createModel(String shapesText) {
+    return createModel(shapesText, GraphScope.ALL, GraphScope.NONE);
+  }
+
+  ShapeModel createModel(String shapesText, GraphScope dataGraphs, GraphScope referenceGraphs) {
     return new ShapeModel(
         parseTriples(shapesText),
+        dataGraphs,
+        referenceGraphs,
         terms ->
             IntStream.range(0, terms.getCount())
                 .mapToLong(index -> internNode(terms.getNode(index)))
@@ -85,7 +92,9 @@ final class MemoryData implements DataSource {
           this,
           Map.of(),
           PatternSet.createScope(),
-          (focus, results) -> report.addResults("urn:shapes", null, focus, results));
+          (focus, results) ->
+              report.addResults(
+                  new ShapeRules.Binding("urn:shapes", GraphScope.ALL, ""), null, focus, results));
     }
     return report;
   }
@@ -123,12 +132,18 @@ final class MemoryData implements DataSource {
   }
 
   Graph copyGraph() {
+    return copyGraph(_ -> true);
+  }
+
+  Graph copyGraph(Predicate<Key> filter) {
     Graph graph = GraphMemFactory.createDefaultGraph();
-    quads.forEach(quad ->
-        graph.add(
-            nodes.get((int) quad.first()),
-            nodes.get((int) quad.second()),
-            nodes.get((int) quad.third())));
+    quads.stream()
+        .filter(filter)
+        .forEach(quad ->
+            graph.add(
+                nodes.get((int) quad.first()),
+                nodes.get((int) quad.second()),
+                nodes.get((int) quad.third())));
     return graph;
   }
 
@@ -136,7 +151,7 @@ final class MemoryData implements DataSource {
   public void readMatches(Map<Key, Set<Key>> quadsByPattern, MemoryAccount memory) {
     roundCount += quadsByPattern.isEmpty() ? 0 : 1;
     for (Key quad : quads) {
-      DataSource.listPatterns(quad)
+      DataSource.listPatternsOfAllGraphs(quad)
           .forEach(pattern -> quadsByPattern.getOrDefault(pattern, new HashSet<>()).add(quad));
     }
     quadsByPattern.values().forEach(matches -> readQuadCount += matches.size());

@@ -217,12 +217,67 @@ class ReplacementRebaseTest {
     assertThatThrownBy(() -> replaceGraph(GRAPH, input)).hasMessageContaining("bound shapes");
   }
 
+  /** The edits are valid, but the rebase restores a link whose target they have retracted. */
+  @Test
+  void validatesARestoredLinkAgainstTheCurrentReferenceGraph() throws Exception {
+    replaceGraph(null, List.of("gene 1"));
+    replaceGraph(GRAPH, List.of("paper gene"));
+    bindLinkTargets();
+    runAfterRead(() -> {
+      commitEdit(GRAPH, List.of(), List.of("paper gene"));
+      commitEdit(null, List.of(), List.of("gene 1"));
+    });
+
+    assertThatThrownBy(() -> replaceGraph(GRAPH, List.of("paper gene")))
+        .hasMessageContaining("violate the bound shapes");
+  }
+
+  @Test
+  void validatesARebasedReferenceGraphAgainstTheCurrentLinks() throws Exception {
+    replaceGraph(null, List.of("gene 1"));
+    bindLinkTargets();
+    runAfterRead(() -> {
+      commitEdit(null, List.of("edit 1", "gene 2"), List.of("gene 1"));
+      commitEdit(GRAPH, List.of("paper edit"), List.of());
+    });
+
+    assertThatThrownBy(() -> replaceGraph(null, List.of("gene 1")))
+        .hasMessageContaining("violate the bound shapes");
+  }
+
+  @Test
+  void acceptsARebasedLinkWhoseTargetAnEditHasAdded() throws Exception {
+    replaceGraph(null, List.of("gene 1"));
+    replaceGraph(GRAPH, List.of("paper gene"));
+    bindLinkTargets();
+    runAfterRead(() -> {
+      commitEdit(GRAPH, List.of(), List.of("paper gene"));
+      commitEdit(null, List.of("later 1"), List.of());
+    });
+
+    List<String> input = List.of("paper gene", "paper later");
+    assertGraphEquals(GRAPH, replaceGraph(GRAPH, input), input);
+  }
+
+  /** Each object of {@link #GRAPH} must be a subject of the default graph. */
+  private void bindLinkTargets() {
+    bindShapes(
+        new ShapeRules.Binding(
+            "urn:shapes",
+            new GraphScope(false, false, List.of(GRAPH), List.of()),
+            "PREFIX sh: <http://www.w3.org/ns/shacl#> [] sh:targetObjectsOf <urn:p>; sh:property [ sh:path <urn:p>; sh:minCount 1 ] .",
+            new GraphScope(false, true, List.of(), List.of())));
+  }
+
   private void bindMaxCount() {
-    ShapeRules.Binding binding =
+    bindShapes(
         new ShapeRules.Binding(
             "urn:shapes",
             GraphScope.ALL,
-            "PREFIX sh: <http://www.w3.org/ns/shacl#> [] sh:targetSubjectsOf <urn:p>; sh:property [ sh:path <urn:p>; sh:maxCount 1 ] .");
+            "PREFIX sh: <http://www.w3.org/ns/shacl#> [] sh:targetSubjectsOf <urn:p>; sh:property [ sh:path <urn:p>; sh:maxCount 1 ] ."));
+  }
+
+  private void bindShapes(ShapeRules.Binding binding) {
     gateway
         .getShapeRules()
         .changeBindings(
