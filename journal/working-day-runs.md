@@ -58,3 +58,7 @@ This build had compact blocks, and no stored terms.
 
 **On quiet hosts, 0.5.0 is far better than its run at full size suggests, and commits at the working day's rate have gained nothing.** The simulation's gain of tentative delivery does not show here,
 and the reason is unknown. The stall of the first 10 s ended [the growing heap](warm-up.md), which may also explain the slower load.
+
+## 12 billion triples, with profiles (0d822836)
+
+**Question.** Which threads use the cores and wait for them in each step, and what do the stages of large joins wait for, alone and in the working day? Half of a load's CPU time is unexplained.
