@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -443,6 +444,17 @@ class DifferentialTest {
   @ParameterizedTest
   @EnumSource(names = {"AUTO", "ALWAYS"})
   void agreesWithJenaOnZeroLengthPaths(DistributionMode mode) {
+    compareGeneratedQueries(mode, RandomSparql::generatePathQuery);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AUTO", "ALWAYS"})
+  void agreesWithJenaOnRewrittenQueries(DistributionMode mode) {
+    compareGeneratedQueries(mode, RandomSparql::generateRewrittenQuery);
+  }
+
+  private void compareGeneratedQueries(
+      DistributionMode mode, Function<RandomSparql, String> queryFactory) {
     try (TestCluster cluster = new TestCluster(directory, 4, createSettings(1024), _ -> false)) {
       setMode(cluster, mode);
       for (int seed : getSeeds(1)) {
@@ -452,7 +464,7 @@ class DifferentialTest {
         UpdateExec.dataset(expected).update(JenaOracle.translateRequest(update)).execute();
         long snapshot = cluster.runUpdate(update);
         for (int index = 0; index < 150; index++) {
-          compareQuery(cluster, generator.generatePathQuery(), expected, snapshot);
+          compareQuery(cluster, queryFactory.apply(generator), expected, snapshot);
         }
       }
       assertNoDifferences();

@@ -126,6 +126,84 @@ final class RandomSparql {
             choose("", "", "?d :r ?f", "FILTER(?c = :absent)", "VALUES ?b { :absent :n3 }"));
   }
 
+  /** Returns a query of a form that the planner rewrites to use an index, or of a similar one. */
+  String generateRewrittenQuery() {
+    String path =
+        "%s %s %s ."
+            .formatted(choose("?a", "?b"), generatePath(1 + random.nextInt(2)), choose("?b", "?c"));
+    String pattern = choose(generateTriples(), generateTriples(), path, "?a ?b ?c .");
+    String constant = choose(generateConstant(), generateConstant(), "1 + 1", "1 / 0", "'('");
+    String binding =
+        choose(
+            "BIND(%s AS ?k)".formatted(constant),
+            "VALUES ?k { %s %s }"
+                .formatted(generateConstant(), choose("'a'", "2", ":n1", "UNDEF")));
+    String comparison =
+        choose(
+                "%s = ?k",
+                "%s > ?k + 0",
+                "CONTAINS(STR(%s), ?k)",
+                "STR(%s) = STR(?k)",
+                "%s = COALESCE(?k, 2)",
+                "%s = IF(BOUND(?k), :n1, 2)")
+            .formatted(choose("?a", "?b", "?c"));
+    String renaming =
+        choose(
+                "{ SELECT (?a AS ?f) ?b { %s } }",
+                "{ SELECT ?f (COUNT(*) AS ?n) { %s } GROUP BY (?b AS ?f) }",
+                "{ %s BIND(?c AS ?k) } UNION { ?b :p ?c BIND(?b AS ?f) }",
+                "{ SELECT (?c AS ?f) { ?a :q ?b OPTIONAL { %s } } }")
+            .formatted(pattern);
+    String filter = " FILTER(" + generateRestriction(random.nextInt(3)) + ")";
+    String group =
+        switch (random.nextInt(9)) {
+          case 0 -> binding + pattern + choose("", "?d :w ?k") + " FILTER(" + comparison + ")";
+          case 1 -> binding + " OPTIONAL { " + pattern + " FILTER(" + comparison + ") }";
+          case 2 -> choose("?d :p ?f .", "VALUES ?f { :n1 2 :absent UNDEF }") + renaming;
+          case 3 -> renaming + filter.replace("?a", "?f");
+          case 4 -> "?a :p ?d OPTIONAL { " + pattern + choose("", filter) + " }" + filter;
+          case 5 ->
+              "?a :p ?d OPTIONAL { "
+                  + pattern
+                  + " }"
+                  + choose("", " FILTER(" + generateCondition(2) + ")");
+          case 6 ->
+              "?d :w ?e FILTER %s { %s FILTER(%s) }"
+                  .formatted(
+                      choose("EXISTS", "NOT EXISTS"),
+                      pattern,
+                      choose("STR(?e) = STR(?b)", "?c + 0 = ?e + 0", "COALESCE(?e) = ?a"));
+          default -> pattern + choose("", path) + filter;
+        };
+    return choose(
+            "SELECT * { %s }",
+            "SELECT * { %s }",
+            "SELECT DISTINCT ?a ?d { %s }",
+            "SELECT * { GRAPH ?g { %s } }",
+            "SELECT * { ?z :r :n1 { %s } }",
+            "SELECT * { ?c :r ?b OPTIONAL { %s } }")
+        .formatted(group);
+  }
+
+  private String generateRestriction(int depth) {
+    if (depth > 0) {
+      return "(%s %s %s)"
+          .formatted(
+              generateRestriction(depth - 1),
+              choose("||", "||", "&&"),
+              generateRestriction(depth - 1));
+    }
+    return choose(
+            "%s = %s",
+            "%s = %s",
+            "sameTerm(%s, %s)",
+            "%s IN (%s, :n2, 2)",
+            "STR(%s) = STR(%s)",
+            "%s > 1",
+            "CONTAINS(STR(%s), 'alpha')")
+        .formatted(choose("?a", "?b", "?c"), generateConstant());
+  }
+
   private String generateNullablePath(int depth) {
     if (depth == 0) {
       return choose(":p", ":q", ":unknown") + choose("*", "?", "*", "");

@@ -2,7 +2,6 @@ package org.nunatak.query.distributed;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +14,6 @@ import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
-import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.stage.ClusterShape;
 import org.nunatak.query.stage.SlotStatistics;
@@ -42,7 +40,7 @@ final class SlotSampler {
   private final ClusterShape shape;
   private final RangeMap rangeMap;
   private final ScanSamples samples;
-  private final List<Pattern.Quad> quads = new ArrayList<>();
+  private final List<Pattern.Quad> quads;
 
   private SlotSampler(
       PlannedQuery planned, ClusterShape shape, RangeMap rangeMap, ScanSamples samples) {
@@ -50,7 +48,7 @@ final class SlotSampler {
     this.shape = shape;
     this.rangeMap = rangeMap;
     this.samples = samples;
-    Patterns.visitQuads(planned.query().pattern(), quads::add);
+    quads = planned.query().listQuads();
   }
 
   static SlotStatistics sampleSlots(

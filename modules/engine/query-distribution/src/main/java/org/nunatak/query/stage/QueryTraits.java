@@ -2,7 +2,6 @@ package org.nunatak.query.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +28,7 @@ final class QueryTraits {
   private boolean isPortable = true;
 
   QueryTraits(LogicalQuery query, PlanInputs inputs) {
-    List<Pattern.Quad> quads = new ArrayList<>();
-    Patterns.visitQuads(query.pattern(), quads::add);
+    List<Pattern.Quad> quads = query.listQuads();
     for (int i = 0; i < quads.size(); i++) {
       rowCounts.put(quads.get(i), inputs.getRowCount(i));
     }

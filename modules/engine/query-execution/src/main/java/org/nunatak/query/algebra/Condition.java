@@ -1,5 +1,6 @@
 package org.nunatak.query.algebra;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.query.table.SlotSet;
 
@@ -11,14 +12,30 @@ public sealed interface Condition {
   /** Returns whether it may be evaluated once for several rows with equal values. */
   boolean isDeterministic();
 
+  /** Returns a necessary condition that an index can evaluate, or null. */
+  default @Nullable Restriction restriction() {
+    return null;
+  }
+
   /**
    * Keeps the rows for which an expression is true.
    *
    * @param restriction a necessary condition that an index can evaluate
    * @param join the keys by which the sides of an equality can be joined
+   * @param requiredSlots slots that every passing row binds, and that no EXISTS substitutes
+   * @param branches the conditions of each branch of a {@link DisjunctionExpansion}, if it has one
    */
-  record Computed(Formula formula, @Nullable Restriction restriction, @Nullable EqualityJoin join)
+  record Computed(
+      Formula formula,
+      @Nullable Restriction restriction,
+      @Nullable EqualityJoin join,
+      SlotSet requiredSlots,
+      List<List<Condition>> branches)
       implements Condition {
+    Computed(Formula formula, @Nullable Restriction restriction) {
+      this(formula, restriction, null, SlotSet.EMPTY, List.of());
+    }
+
     @Override
     public SlotSet getSlots() {
       return formula.slots();

@@ -58,7 +58,7 @@ final class CorrelatedMinus {
             operands[1],
             correlatedSlots,
             overlapSlots,
-            new Condition.Computed(overlap, null, null),
+            new Condition.Computed(overlap, null),
             Operands.NONE,
             true);
     return FilterPushdown.filterPattern(operands[0], List.of(new Condition.Existence(test, true)));

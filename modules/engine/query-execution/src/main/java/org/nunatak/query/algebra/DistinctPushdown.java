@@ -10,6 +10,8 @@ import org.nunatak.query.table.SlotSet;
  * <pre>
  * Distinct(LeftJoin(?s a ?c, B), ?c ?b)  =>  Distinct(LeftJoin(Distinct(?s a ?c, ?c), B), ?c ?b)
  * </pre>
+ *
+ * <p>An OPTIONAL that binds no needed variable is omitted.
  */
 final class DistinctPushdown {
   private DistinctPushdown() {}
@@ -19,6 +21,10 @@ final class DistinctPushdown {
     if (!(pattern instanceof Pattern.LeftJoin join)
         || !join.conditions().stream().allMatch(Condition::isDeterministic)) {
       return pattern;
+    }
+    if (!join.right().scope().possible().subtract(join.left().scope().certain()).intersects(slots)
+        && Repeatability.isMovable(join.right())) {
+      return reducePattern(join.left(), slots);
     }
     SlotSet neededSlots =
         slots

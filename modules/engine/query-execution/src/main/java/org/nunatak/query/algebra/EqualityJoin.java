@@ -35,6 +35,24 @@ public record EqualityJoin(
     return Patterns.createJoin(otherItems, otherConditions);
   }
 
+  /**
+   * Returns {@code join} with one side connected to the other, which reads only the {@code
+   * outerSlots} of the rows that are passed in, or null.
+   */
+  public @Nullable Pattern connectOuterRows(Pattern.Join join, SlotSet outerSlots) {
+    boolean isFirstOuter = outerSlots.containsAll(firstKey.slots());
+    Formula outerKey = isFirstOuter ? firstKey : secondKey;
+    Formula innerKey = isFirstOuter ? secondKey : firstKey;
+    List<Pattern> items = new ArrayList<>(join.items());
+    List<Condition> conditions = new ArrayList<>(join.conditions());
+    Pattern inner = extractSide(innerKey, items, conditions);
+    if (inner == null || !outerSlots.containsAll(outerKey.slots())) {
+      return null;
+    }
+    items.addAll(List.of(addKey(Patterns.UNIT, outerKey), addKey(inner, innerKey)));
+    return Patterns.createJoin(items, conditions);
+  }
+
   /** Returns the OPTIONAL with its two sides connected, or null. */
   public @Nullable Pattern connectOptional(
       Pattern left, Pattern right, List<Condition> conditions) {

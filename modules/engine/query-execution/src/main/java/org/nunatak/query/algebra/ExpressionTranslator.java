@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.jena.sparql.algebra.Op;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.E_Bound;
@@ -18,9 +19,7 @@ import org.apache.jena.sparql.expr.E_LogicalAnd;
 import org.apache.jena.sparql.expr.E_LogicalNot;
 import org.apache.jena.sparql.expr.E_LogicalOr;
 import org.apache.jena.sparql.expr.E_NotExists;
-import org.apache.jena.sparql.expr.E_OneOf;
 import org.apache.jena.sparql.expr.E_SameTerm;
-import org.apache.jena.sparql.expr.E_Str;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprFunction;
 import org.apache.jena.sparql.expr.ExprFunction2;
@@ -30,9 +29,7 @@ import org.apache.jena.sparql.expr.ExprVar;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.ArgumentGroups;
 import org.nunatak.expression.Calls;
-import org.nunatak.expression.Comparison;
 import org.nunatak.expression.Expression;
-import org.nunatak.expression.TextPredicate;
 import org.nunatak.expression.WordFunction;
 import org.nunatak.expression.WordQuery.Dialect;
 import org.nunatak.query.table.SlotSet;
@@ -58,17 +55,23 @@ final class ExpressionTranslator {
 
   private final Namespace names;
   private final Function<Op, Pattern> patternTranslator;
+  private final RestrictionFinder restrictions;
 
   ExpressionTranslator(Namespace names, Function<Op, Pattern> patternTranslator) {
     this.names = names;
     this.patternTranslator = patternTranslator;
+    this.restrictions = new RestrictionFinder(names, this::translateFormula);
   }
 
-  List<Condition> translateConditions(@Nullable ExprList expressions) {
+  /**
+   * Returns the conjuncts of {@code expressions}, and conditions that they imply for the rows of
+   * {@code input}.
+   */
+  List<Condition> translateConditions(@Nullable ExprList expressions, Pattern input) {
     List<Condition> conditions = new ArrayList<>();
     if (expressions != null) {
       expressions.forEach(
-          expression -> addConjuncts(ArgumentGroups.flattenCalls(expression), conditions));
+          expression -> addConjuncts(ArgumentGroups.flattenCalls(expression), input, conditions));
     }
     return conditions.size() > MAX_SEPARATE_CONDITION_COUNT
         ? mergeConditions(conditions)
@@ -83,7 +86,7 @@ final class ExpressionTranslator {
     Map<SlotSet, List<Expr>> conjunctsBySlots = new LinkedHashMap<>();
     for (Condition condition : conditions) {
       if (result.size() >= MAX_SEPARATE_CONDITION_COUNT
-          && condition instanceof Condition.Computed(Formula formula, _, _)
+          && condition instanceof Condition.Computed(Formula formula, _, _, _, _)
           && formula.tests().isEmpty()) {
         conjunctsBySlots
             .computeIfAbsent(formula.slots(), _ -> new ArrayList<>())
@@ -97,17 +100,8 @@ final class ExpressionTranslator {
         .forEach(conjuncts ->
             result.add(
                 new Condition.Computed(
-                    translateFormula(createConjunction(conjuncts)), null, null)));
+                    translateFormula(Connectives.createConjunction(conjuncts)), null)));
     return result;
-  }
-
-  private static Expr createConjunction(List<Expr> conjuncts) {
-    int half = conjuncts.size() / 2;
-    return half == 0
-        ? conjuncts.getFirst()
-        : new E_LogicalAnd(
-            createConjunction(conjuncts.subList(0, half)),
-            createConjunction(conjuncts.subList(half, conjuncts.size())));
   }
 
   Formula translateFormula(Expr expression) {
@@ -169,11 +163,11 @@ final class ExpressionTranslator {
             && function.getArgs().stream().anyMatch(ExpressionTranslator::readsText));
   }
 
-  private void addConjuncts(Expr expression, List<Condition> conditions) {
+  private void addConjuncts(Expr expression, Pattern input, List<Condition> conditions) {
     switch (expression) {
       case E_LogicalAnd and -> {
-        addConjuncts(and.getArg1(), conditions);
-        addConjuncts(and.getArg2(), conditions);
+        addConjuncts(and.getArg1(), input, conditions);
+        addConjuncts(and.getArg2(), input, conditions);
       }
       case ExprFunctionOp test ->
           conditions.add(new Condition.Existence(translateTest(test), test instanceof E_NotExists));
@@ -183,20 +177,79 @@ final class ExpressionTranslator {
         Expr matches =
             WordFunction.MATCHES.createCall(
                 call.getArg(1), call.getArg(2), Dialect.JENA, List.of());
-        Restriction restriction = addTextRestriction(matches, null);
+        Restriction restriction = restrictions.findRestriction(matches);
         RankedSearch.registerSearch(call, restriction == null ? null : restriction.text(), names);
-        conditions.add(new Condition.Computed(translateFormula(matches), restriction, null));
+        conditions.add(new Condition.Computed(translateFormula(matches), restriction));
       }
-      default -> {
-        Formula formula = translateFormula(expression);
-        Restriction kinds = KindTests.findRestriction(formula);
-        conditions.add(
-            new Condition.Computed(
-                formula,
-                kinds != null ? kinds : addTextRestriction(expression, findRestriction(expression)),
-                findEqualityJoin(formula)));
-      }
+      default -> addComputedCondition(expression, input, conditions);
     }
+  }
+
+  private void addComputedCondition(Expr expression, Pattern input, List<Condition> conditions) {
+    Formula formula = translateFormula(expression);
+    Restriction kinds = KindTests.findRestriction(formula);
+    Restriction restriction = kinds != null ? kinds : restrictions.findRestriction(expression);
+    List<List<Condition>> branches = List.of();
+    if (restriction == null && mayRepeat(formula)) {
+      List<Expr> implied = List.of();
+      Expr listed = ListedValues.deriveCondition(formula, input, names);
+      if (listed != null) {
+        implied = List.of(listed);
+      } else if (expression instanceof E_LogicalOr) {
+        Disjunction disjunction = new Disjunction(expression, restrictions);
+        implied = disjunction.listImpliedConditions();
+        branches = implied.isEmpty() ? translateBranches(disjunction) : branches;
+      }
+      implied.forEach(condition -> addImpliedCondition(condition, conditions));
+    }
+    conditions.add(
+        new Condition.Computed(
+            formula, restriction, findEqualityJoin(formula), findRequiredSlots(formula), branches));
+  }
+
+  /** Returns whether parts of {@code formula} may also be evaluated elsewhere in the plan. */
+  private static boolean mayRepeat(Formula formula) {
+    return formula.tests().isEmpty() && formula.isDeterministic() && !hasSearch(formula.source());
+  }
+
+  /** An invalid search fails the query, if a row reaches it. */
+  private static boolean hasSearch(Expr expression) {
+    return expression instanceof ExprFunction function
+        && ((function instanceof E_Function call
+                && Arrays.stream(WordFunction.values()).anyMatch(word -> word.isCalledBy(call)))
+            || function.getArgs().stream().anyMatch(ExpressionTranslator::hasSearch));
+  }
+
+  private List<List<Condition>> translateBranches(Disjunction disjunction) {
+    List<List<Expr>> branches = disjunction.listBranches();
+    return branches.isEmpty() || !names.symbols().reserveExpansion()
+        ? List.of()
+        : branches.stream()
+            .map(branch -> translateConditions(new ExprList(branch), Patterns.UNIT))
+            .toList();
+  }
+
+  /** An implied condition changes no result, so only one that an index can evaluate is useful. */
+  private void addImpliedCondition(Expr expression, List<Condition> conditions) {
+    Restriction restriction = restrictions.findRestriction(expression);
+    if (restriction != null) {
+      Formula formula = translateFormula(expression);
+      conditions.add(
+          new Condition.Computed(
+              formula, restriction, null, findRequiredSlots(formula), List.of()));
+    }
+  }
+
+  private SlotSet findRequiredSlots(Formula formula) {
+    Set<Var> required = RequiredVariables.findVariables(formula.source());
+    List<Var> variables = Formula.listVariables(formula.source());
+    return SlotSet.of(
+            IntStream.range(0, variables.size())
+                .filter(index -> required.contains(variables.get(index)))
+                .map(index -> formula.operands()[index])
+                .toArray())
+        .intersect(formula.slots())
+        .subtract(names.outerSlots());
   }
 
   private @Nullable EqualityJoin findEqualityJoin(Formula formula) {
@@ -217,7 +270,7 @@ final class ExpressionTranslator {
     }
     Var variable = Var.alloc(".key" + names.symbols().getSlotCount());
     Condition hasKey =
-        new Condition.Computed(translateFormula(new E_Bound(new ExprVar(variable))), null, null);
+        new Condition.Computed(translateFormula(new E_Bound(new ExprVar(variable))), null);
     return new EqualityJoin(
         names.getSlot(variable),
         keys.getFirst(),
@@ -254,119 +307,5 @@ final class ExpressionTranslator {
     return names.symbols().isDeterministic() && result instanceof E_Function call
         ? WordFunction.makeLenient(call)
         : result;
-  }
-
-  /** Returns {@code values} with the tests of text that {@code expression} is, if it is any. */
-  private @Nullable Restriction addTextRestriction(Expr expression, @Nullable Restriction values) {
-    List<TextPredicate> predicates = new ArrayList<>();
-    if (!collectTextPredicates(expression, predicates)
-        || predicates.stream().map(TextPredicate::variable).distinct().count() != 1) {
-      return values;
-    }
-    List<TextRestriction.Alternative> alternatives = new ArrayList<>();
-    for (TextPredicate predicate : predicates) {
-      alternatives.add(
-          new TextRestriction.Alternative(
-              predicate,
-              predicate.arguments().stream()
-                  .map(argument -> translateFormula(new E_Str(argument)))
-                  .toList()));
-    }
-    return new Restriction(
-        names.getSlot(predicates.getFirst().variable()),
-        values == null ? List.of() : values.alternatives(),
-        new TextRestriction(names.symbols().createTextRestrictionIndex(), alternatives));
-  }
-
-  /** Returns whether {@code expression} is a disjunction of tests of text against constants. */
-  private boolean collectTextPredicates(Expr expression, List<TextPredicate> predicates) {
-    if (expression instanceof E_LogicalOr or) {
-      return or.getArgs().stream().allMatch(side -> collectTextPredicates(side, predicates));
-    }
-    if (expression instanceof E_OneOf in) {
-      return in.getRHS().getList().stream()
-          .allMatch(member -> collectTextPredicates(new E_Equals(in.getLHS(), member), predicates));
-    }
-    TextPredicate predicate =
-        TextPredicate.fromExpr(
-            expression instanceof E_Equals equality && isConstant(equality.getArg1())
-                ? new E_Equals(equality.getArg2(), equality.getArg1())
-                : expression);
-    return predicate != null
-        && predicates.size() < TextRestriction.MAX_ALTERNATIVE_COUNT
-        && !names.symbols().isConstant(predicate.variable())
-        && predicate.arguments().stream()
-            .allMatch(argument -> isConstant(argument) && Expression.isDeterministic(argument))
-        && predicates.add(predicate);
-  }
-
-  private @Nullable Restriction findRestriction(Expr expression) {
-    if (expression instanceof E_LogicalOr or) {
-      return uniteRestrictions(
-          Arrays.asList(findRestriction(or.getArg1()), findRestriction(or.getArg2())));
-    }
-    if (expression instanceof E_OneOf in && !in.getRHS().isEmpty()) {
-      List<@Nullable Restriction> alternatives = new ArrayList<>();
-      for (Expr member : in.getRHS()) {
-        alternatives.add(createRestriction(in.getLHS(), Comparison.EQUAL, member));
-      }
-      return uniteRestrictions(alternatives);
-    }
-    Comparison comparison = Comparison.fromExpr(expression);
-    if (comparison == null || !(expression instanceof ExprFunction2 function)) {
-      return null;
-    }
-    Restriction restriction = createRestriction(function.getArg1(), comparison, function.getArg2());
-    return restriction != null
-        ? restriction
-        : createRestriction(function.getArg2(), comparison.swapOperands(), function.getArg1());
-  }
-
-  private @Nullable Restriction createRestriction(Expr operand, Comparison comparison, Expr right) {
-    CompilationDeadline.countStep();
-    Symbols symbols = names.symbols();
-    boolean isOnText = operand instanceof E_Str && comparison == Comparison.EQUAL;
-    Expr left = isOnText ? operand.getFunction().getArg(1) : operand;
-    if (!left.isVariable() || symbols.isConstant(left.asVar())) {
-      return null;
-    }
-    if (!Expression.isDeterministic(right) || !isConstant(right)) {
-      return null;
-    }
-    if (right.isFunction()) {
-      return new Restriction(
-          names.getSlot(left.asVar()),
-          List.of(
-              new Restriction.Bound(comparison, Operands.NONE, translateFormula(right), isOnText)));
-    }
-    int constant =
-        symbols.getConstantOperand(
-            right.isConstant() ? right.getConstant().asNode() : right.asVar());
-    return new Restriction(
-        names.getSlot(left.asVar()),
-        List.of(new Restriction.Bound(comparison, constant, null, isOnText)));
-  }
-
-  private boolean isConstant(Expr expression) {
-    return switch (expression) {
-      case ExprFunctionOp _ -> false;
-      case ExprFunction function -> function.getArgs().stream().allMatch(this::isConstant);
-      default ->
-          expression.isConstant()
-              || (expression.isVariable() && names.symbols().isConstant(expression.asVar()));
-    };
-  }
-
-  private static @Nullable Restriction uniteRestrictions(List<@Nullable Restriction> restrictions) {
-    List<Restriction.Bound> bounds = new ArrayList<>();
-    int slot = -1;
-    for (Restriction restriction : restrictions) {
-      if (restriction == null || (slot >= 0 && restriction.slot() != slot)) {
-        return null;
-      }
-      slot = restriction.slot();
-      bounds.addAll(restriction.alternatives());
-    }
-    return new Restriction(slot, List.copyOf(bounds));
   }
 }

@@ -1,6 +1,7 @@
 package org.nunatak.query.algebra;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,8 +72,6 @@ final class FilterPushdown {
       case LeftJoin join when isFinal(slots, join.left(), join.right().scope().possible()) ->
           Patterns.createLeftJoin(
               pushCondition(join.left(), condition), join.right(), join.conditions());
-      case LeftJoin join when NegationByFailure.selectsUnmatchedRows(condition, join) ->
-          NegationByFailure.rewriteJoin(join, condition);
       case Extend extend when !slots.contains(extend.slot()) ->
           Patterns.createExtend(
               pushCondition(extend.input(), condition), extend.slot(), extend.formula());
@@ -88,13 +87,25 @@ final class FilterPushdown {
               SlotSet.of(distinct.slots()),
               distinct.entailedQuad());
       case Join join -> addCondition(join.items(), join.conditions(), condition);
-      default -> addCondition(List.of(pattern), List.of(), condition);
+      default -> applyRules(pattern, condition);
     };
+  }
+
+  private static Pattern applyRules(Pattern pattern, Condition condition) {
+    if (condition instanceof Condition.Computed computed) {
+      for (FilterRule rule : FilterRule.RULES) {
+        Pattern rewritten = rule.rewriteFilter(pattern, computed);
+        if (rewritten != null) {
+          return rewritten;
+        }
+      }
+    }
+    return addCondition(List.of(pattern), List.of(), condition);
   }
 
   private static Pattern addCondition(
       List<Pattern> items, List<Condition> conditions, Condition condition) {
-    if (condition instanceof Condition.Computed(_, Restriction restriction, _)
+    if (condition instanceof Condition.Computed(_, Restriction restriction, _, _, _)
         && restriction != null
         && restriction.kinds().isEmpty()) {
       List<Condition> allConditions = new ArrayList<>(conditions);
@@ -117,7 +128,7 @@ final class FilterPushdown {
       newItems.set(binders[0], pushCondition(items.get(binders[0]), condition));
       return Patterns.createJoin(newItems, conditions);
     }
-    if (condition instanceof Condition.Computed(_, Restriction restriction, _)
+    if (condition instanceof Condition.Computed(_, Restriction restriction, _, _, _)
         && restriction != null) {
       newItems.replaceAll(
           item -> item instanceof Quad quad ? restrictQuad(quad, restriction) : item);
@@ -137,6 +148,7 @@ final class FilterPushdown {
         restriction.kinds().isEmpty()
             ? !restriction.alternatives().isEmpty()
                 || quad.operands()[Quad.OBJECT] == restriction.slot()
+                || Arrays.stream(quad.operands(), 0, Quad.GRAPH).allMatch(Operands::isVariable)
             : KindTests.limitsScan(quad, restriction.slot());
     if (!quad.scope().certain().contains(restriction.slot())
         || !limitsScan
@@ -145,9 +157,22 @@ final class FilterPushdown {
     }
     List<Restriction> restrictions = new ArrayList<>(quad.restrictions());
     restrictions.add(restriction);
-    // The first restriction chooses the index, and a test of the kind is the least selective.
-    restrictions.sort(Comparator.comparing(element -> !element.kinds().isEmpty()));
+    restrictions.sort(Comparator.comparingInt(element -> rankRestriction(quad, element)));
     return new Quad(quad.operands(), List.copyOf(restrictions), quad.scope());
+  }
+
+  /** The first restriction chooses the index, so a lower rank is for a more selective kind. */
+  private static int rankRestriction(Quad quad, Restriction restriction) {
+    if (!restriction.kinds().isEmpty()) {
+      return 3;
+    }
+    if (restriction.slot() == quad.operands()[Quad.SUBJECT]) {
+      return restriction.alternatives().isEmpty() ? 2 : 0;
+    }
+    return restriction.alternatives().isEmpty()
+            && restriction.slot() != quad.operands()[Quad.OBJECT]
+        ? 2
+        : 1;
   }
 
   /** Returns whether a join of {@code input} with bindings of {@code otherSlots} keeps slots. */

@@ -38,6 +38,12 @@ public record Formula(
         .toArray(long[][]::new);
   }
 
+  /** Returns this formula, which must have no tests, with {@code newSlot} for {@code oldSlot}. */
+  Formula replaceSlot(int oldSlot, int newSlot) {
+    int[] inputs = Arrays.stream(operands).map(slot -> slot == oldSlot ? newSlot : slot).toArray();
+    return new Formula(source, expression, inputs, tests, SlotSet.of(inputs), rowCost);
+  }
+
   /** Returns the formula of {@code operand}, which is a part of a source without tests. */
   Formula extractOperand(Expr operand) {
     List<Var> allVariables = listVariables(source);

@@ -120,7 +120,8 @@ final class PathTranslator {
     predicates.forEach(node -> excluded.add(NodeValue.makeNode(node)));
     List<Condition> conditions =
         new ExpressionTranslator(names, _ -> Patterns.UNIT)
-            .translateConditions(new ExprList(new E_NotOneOf(new ExprVar(predicate), excluded)));
+            .translateConditions(
+                new ExprList(new E_NotOneOf(new ExprVar(predicate), excluded)), Patterns.UNIT);
     return FilterPushdown.filterPattern(
         matchStatements(subject, names.getSlot(predicate), object), conditions);
   }
@@ -148,7 +149,8 @@ final class PathTranslator {
       Pattern candidates =
           matchesEveryNode || !(edge instanceof Pattern.Quad quad)
               ? createNodePattern(start)
-              : replaceSlot(replaceSlot(quad, fromSlot, start), toSlot, symbols.createHiddenSlot());
+              : Patterns.replaceSlot(
+                  Patterns.replaceSlot(quad, fromSlot, start), toSlot, symbols.createHiddenSlot());
       if (matchesEveryNode && constantEnds.length > 0) {
         candidates = Patterns.createUnion(List.of(candidates, createConstantEndPattern(start)));
       }
@@ -156,8 +158,8 @@ final class PathTranslator {
     } else if (edge instanceof Pattern.Quad quad) {
       firstEdge =
           Operands.isConstant(start)
-              ? replaceSlot(quad, fromSlot, start)
-              : replaceSlot(quad, toSlot, end);
+              ? Patterns.replaceSlot(quad, fromSlot, start)
+              : Patterns.replaceSlot(quad, toSlot, end);
     }
     SlotSet slots = SlotSet.of(start, end, graph);
     Scope scope = Scope.ofLeaf(slots, slots);
@@ -184,11 +186,6 @@ final class PathTranslator {
             Patterns.createValues(
                 new int[] {slot},
                 Arrays.stream(constantEnds).mapToObj(operand -> new int[] {operand}).toList()));
-  }
-
-  private static Pattern.Quad replaceSlot(Pattern.Quad quad, int slot, int replacement) {
-    int[] operands = Arrays.stream(quad.operands()).map(o -> o == slot ? replacement : o).toArray();
-    return Patterns.createQuad(operands[0], operands[1], operands[2], operands[3]);
   }
 
   /** Returns a pattern that binds {@code slot} to each subject and object of the graph. */

@@ -40,7 +40,15 @@ public sealed interface Pattern {
   record Union(List<Pattern> branches, Scope scope) implements Pattern {}
 
   /** BIND. */
-  record Extend(Pattern input, int slot, Formula formula, Scope scope) implements Pattern {}
+  record Extend(Pattern input, int slot, Formula formula, Scope scope) implements Pattern {
+    /** Returns the variable that this copies, if the input always binds it, and else NONE. */
+    public int findRenamedSlot() {
+      return formula.source().isVariable()
+              && input.scope().certain().contains(formula.operands()[0])
+          ? formula.operands()[0]
+          : Operands.NONE;
+    }
+  }
 
   /** VALUES, with one operand per slot in each row. */
   record Values(int[] slots, List<int[]> rows, Scope scope) implements Pattern {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.ARQConstants;
 import org.apache.jena.sparql.algebra.Op;
@@ -34,6 +35,7 @@ import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.expr.Expr;
 import org.apache.jena.sparql.expr.ExprVar;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.query.table.SlotSet;
 import org.nunatak.runtime.StoreException;
 
@@ -68,7 +70,7 @@ final class PatternTranslator {
             JoinFlattening.removeNodeTests(
                 translateAfter(left.scope().possible(), () -> translatePattern(join.getRight())),
                 left),
-            expressions.translateConditions(join.getExprs()));
+            expressions.translateConditions(join.getExprs(), left));
       }
       case OpUnion union when !subqueryOrder.isRequired() ->
           Patterns.createUnion(
@@ -84,7 +86,7 @@ final class PatternTranslator {
             input,
             translateAfter(
                 input.scope().possible(),
-                () -> expressions.translateConditions(filter.getExprs())));
+                () -> expressions.translateConditions(filter.getExprs(), input)));
       }
       case OpMinus minus -> translateMinus(minus);
       case OpExtend extend -> translateExtend(extend);
@@ -211,12 +213,31 @@ final class PatternTranslator {
   }
 
   private Pattern translateExtend(OpExtend extend) {
-    Pattern result = translateInGraph(extend.getSubOp());
+    Pattern result = translatePattern(extend.getSubOp());
     for (Var variable : extend.getVarExprList().getVars()) {
       Expr expression = extend.getVarExprList().getExpr(variable);
-      result = extendPattern(result, names.getSlot(variable), expression);
+      Node constant = findConstant(expression);
+      // A table does not depend on the graph, which a later triple pattern can then bind.
+      result =
+          constant != null && !result.scope().certain().containsAll(names.graphSlots())
+              ? JoinFlattening.joinPatterns(
+                  result,
+                  Patterns.createValues(
+                      new int[] {names.getOperand(variable)},
+                      List.of(new int[] {names.getOperand(constant)})))
+              : extendPattern(names.bindGraph(result), names.getSlot(variable), expression);
     }
     return result;
+  }
+
+  /** Returns the term or parameter that {@code expression} is, or null. */
+  private @Nullable Node findConstant(Expr expression) {
+    if (expression.isConstant()) {
+      return expression.getConstant().asNode();
+    }
+    return expression.isVariable() && names.symbols().isConstant(expression.asVar())
+        ? expression.asVar()
+        : null;
   }
 
   private Pattern translateSpool(int number, Op op) {

@@ -3,6 +3,7 @@ package org.nunatak.query.algebra;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,6 +35,11 @@ public final class Patterns {
     SlotSet slots = SlotSet.of(subject, predicate, object, graph);
     return new Quad(
         new int[] {subject, predicate, object, graph}, List.of(), Scope.ofLeaf(slots, slots));
+  }
+
+  static Quad replaceSlot(Quad quad, int slot, int replacement) {
+    int[] operands = Arrays.stream(quad.operands()).map(o -> o == slot ? replacement : o).toArray();
+    return createQuad(operands[0], operands[1], operands[2], operands[3]);
   }
 
   public static Pattern createJoin(List<Pattern> items, List<Condition> conditions) {

@@ -132,7 +132,6 @@ final class PredicateExpansion {
             List.of(),
             SlotSet.of(slot),
             Costs.ID_FORMULA),
-        null,
         null);
   }
 

@@ -47,6 +47,20 @@ public final class Repeatability {
   }
 
   /**
+   * Returns whether a rewrite may reorder or omit {@code pattern}: it is repeatable, and sorts
+   * nothing, calls no endpoint and fills or reads no spool.
+   */
+  static boolean isMovable(Pattern pattern) {
+    return !Patterns.containsPattern(
+        pattern,
+        inner ->
+            !isOperatorRepeatable(inner)
+                || inner instanceof Pattern.Slice
+                || inner instanceof Pattern.Service
+                || inner instanceof Pattern.SpoolScan);
+  }
+
+  /**
    * Returns whether {@code pattern} has a solution either in all evaluations or in none. That does
    * not depend on which rows a final LIMIT keeps. Sums do not depend on the order of their rows.
    */

@@ -24,6 +24,37 @@ public record Restriction(
   }
 
   /**
+   * Estimates the values of {@code slot} that the filters of {@code pattern} allow, or infinity.
+   */
+  public static double countListedValues(Pattern pattern, int slot) {
+    return switch (pattern) {
+      case Pattern.Union union ->
+          union.branches().stream()
+              .mapToDouble(branch -> countListedValues(branch, slot))
+              .reduce(0, Math::max);
+      case Pattern.Extend extend when extend.slot() == slot ->
+          countListedValues(extend.input(), extend.findRenamedSlot());
+      case Pattern.Join join ->
+          join.conditions().stream()
+              .mapToDouble(condition -> countListedValues(condition.restriction(), slot))
+              .reduce(Double.POSITIVE_INFINITY, Math::min);
+      default -> Double.POSITIVE_INFINITY;
+    };
+  }
+
+  private static double countListedValues(@Nullable Restriction restriction, int slot) {
+    return restriction != null && restriction.slot == slot && restriction.listsValues()
+        ? restriction.alternatives.size()
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** Returns whether this is a disjunction of equalities. */
+  boolean listsValues() {
+    return !alternatives.isEmpty()
+        && alternatives.stream().allMatch(bound -> bound.comparison == Comparison.EQUAL);
+  }
+
+  /**
    * The comparison {@code variable comparison value}, or {@code STR(variable) = value}.
    *
    * @param operand the value, unless there is a formula

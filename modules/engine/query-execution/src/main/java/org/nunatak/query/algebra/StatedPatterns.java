@@ -258,7 +258,6 @@ final class StatedPatterns {
             List.of(),
             SlotSet.of(operand),
             Costs.ID_FORMULA);
-    return Patterns.createJoin(
-        List.of(pattern), List.of(new Condition.Computed(formula, null, null)));
+    return Patterns.createJoin(List.of(pattern), List.of(new Condition.Computed(formula, null)));
   }
 }

@@ -27,6 +27,9 @@ public final class Symbols {
 
   private static final int MAX_TRIPLE_PATTERN_COUNT = 20_000;
 
+  /** Each expansion multiplies the planning work of the patterns below it. */
+  private static final int MAX_EXPANSION_COUNT = 3;
+
   private final List<Node> constants = new ArrayList<>();
   private final IntArrayList spareSlots = new IntArrayList();
   private final IntArrayList hiddenSlots = new IntArrayList();
@@ -42,6 +45,7 @@ public final class Symbols {
   private int usedHiddenSlotCount;
   private int triplePatternCount;
   private int textRestrictionCount;
+  private int expansionCount;
   private boolean hasService;
   private final List<Node> requiredEndpoints = new ArrayList<>();
   private boolean isInPagedQuery;
@@ -70,6 +74,13 @@ public final class Symbols {
     return Operands.isConstant(operand) && !isParameter(operand)
         ? constants.get(Operands.getConstantIndex(operand))
         : null;
+  }
+
+  /**
+   * Returns the term of a constant {@code operand}, or the variable that stands for a parameter.
+   */
+  Node getConstant(int operand) {
+    return constants.get(Operands.getConstantIndex(operand));
   }
 
   /** Returns null for a query without inference. */
@@ -207,6 +218,11 @@ public final class Symbols {
   /** Returns the endpoint, an IRI or a variable, of each SERVICE without SILENT. */
   public List<Node> listRequiredEndpoints() {
     return List.copyOf(requiredEndpoints);
+  }
+
+  /** Counts a {@link DisjunctionExpansion}, and returns whether the query may have it. */
+  boolean reserveExpansion() {
+    return ++expansionCount <= MAX_EXPANSION_COUNT;
   }
 
   int createTextRestrictionIndex() {

@@ -15,17 +15,20 @@ import org.nunatak.term.TermKind;
 
 /**
  * Turns a later filter {@code ?source = ?target} into a join, by binding the target to the source
- * wherever that equals only itself. Numbers and dates leave the target unbound.
+ * wherever that equals only itself. Numbers and dates leave the target unbound, unless the later
+ * test is for the same term.
  */
 public final class EqualityStep extends Step {
   private final int source;
   private final int targetSlot;
+  private final boolean isSameTerm;
 
   /**
    * {@code source} is a constant or a slot that the input binds. The input must not bind {@code
    * targetSlot}.
    */
-  public EqualityStep(int source, int targetSlot) {
+  public EqualityStep(int source, int targetSlot, boolean isSameTerm) {
+    this.isSameTerm = isSameTerm;
     this.source = source;
     this.targetSlot = targetSlot;
   }
@@ -51,7 +54,8 @@ public final class EqualityStep extends Step {
       } else {
         Arrays.fill(ids, driver.getBindings().getConstant(source));
       }
-      Arrays.setAll(ids, row -> equalsOnlyItself(ids[row]) ? ids[row] : TermIds.UNBOUND);
+      Arrays.setAll(
+          ids, row -> isSameTerm || equalsOnlyItself(ids[row]) ? ids[row] : TermIds.UNBOUND);
       targets.setColumn(targetSlot, driver.getBindings().terms().canonicalizeIds(ids, ids.length));
       return writer.pushRows(batch, Batch.ALL_ROWS, targets, Batch.ALL_ROWS, ids.length);
     };

@@ -108,6 +108,10 @@ final class CostModel {
       int slot = quad.operands()[position];
       if (input.possible().contains(slot)) {
         double selectivity = getSelectivity(input.origins()[slot], estimate, position);
+        if (position == Pattern.Quad.PREDICATE) {
+          // One predicate that the sample lacks, such as the start of a path, can have most rows.
+          selectivity = Math.max(selectivity, getSelectivity(null, estimate, position));
+        }
         independentFanout *= selectivity;
         minFanout = Math.min(minFanout, rowCount * selectivity);
       }
@@ -145,6 +149,17 @@ final class CostModel {
             + (expectsSwitch
                 ? switchRowCount * seekCost + buildCost + input.rowCount() * Costs.HASH_PROBE
                 : rowCount * matchCost + (hasKeys ? input.rowCount() * seekCost : 0));
+    // Only a scan reads key ranges. A predicate or graph as the key leaves all its rows to filter.
+    if (hasKeys
+        && estimate.isRestricted()
+        && !boundSlots.contains(quad.operands()[Pattern.Quad.SUBJECT])
+        && !boundSlots.contains(quad.operands()[Pattern.Quad.OBJECT])) {
+      cost +=
+          rowCount
+              * matchCost
+              * estimate.unrestrictedRowCount()
+              / (double) Math.max(1, estimate.rowCount());
+    }
     double countingCost =
         (switchRowCount * seekCost + buildCost + input.rowCount() * Costs.HASH_PROBE)
             * Costs.KEY_COUNT_SHARE;

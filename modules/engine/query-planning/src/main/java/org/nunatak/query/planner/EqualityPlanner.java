@@ -8,6 +8,7 @@ import org.nunatak.query.algebra.EqualityJoin;
 import org.nunatak.query.algebra.Formula;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
+import org.nunatak.query.table.SlotSet;
 
 /**
  * Chooses how {@code ?a = ?b} joins unconnected patterns. IRIs and strings equal only themselves,
@@ -23,7 +24,7 @@ final class EqualityPlanner {
   /** Returns {@code join} with a computed key for each equality that cannot use an index. */
   Pattern.Join connectJoin(Pattern.Join join) {
     for (Condition condition : join.conditions()) {
-      if (condition instanceof Condition.Computed(Formula formula, _, EqualityJoin equality)
+      if (condition instanceof Condition.Computed(Formula formula, _, EqualityJoin equality, _, _)
           && equality != null
           && equality.connectItems(join.items(), join.conditions())
               instanceof Pattern.Join connected
@@ -34,10 +35,28 @@ final class EqualityPlanner {
     return join;
   }
 
+  /**
+   * Returns {@code join} with a computed key, if only an equality of expressions connects it to the
+   * rows of {@code input}, as in an EXISTS.
+   */
+  static Pattern.Join connectInput(Pattern.Join join, PartialPlan input) {
+    if (input.possible().intersects(join.scope().possible())) {
+      return join;
+    }
+    for (Condition condition : join.conditions()) {
+      if (condition instanceof Condition.Computed(_, _, EqualityJoin equality, _, _) && equality != null
+          && !equality.comparesVariables()
+          && equality.connectOuterRows(join, input.certain()) instanceof Pattern.Join connected) {
+        return connected;
+      }
+    }
+    return join;
+  }
+
   /** Returns {@code join} with a computed key, if an equality needs one. */
   Pattern.LeftJoin connectOptional(Pattern.LeftJoin join) {
     for (Condition condition : join.conditions()) {
-      if (condition instanceof Condition.Computed(_, _, EqualityJoin equality)
+      if (condition instanceof Condition.Computed(_, _, EqualityJoin equality, _, _)
           && equality != null
           && equality.connectOptional(join.left(), join.right(), join.conditions())
               instanceof Pattern.LeftJoin connected
@@ -59,7 +78,7 @@ final class EqualityPlanner {
     List<Condition> conditions = new ArrayList<>(join.conditions());
     conditions.addAll(right instanceof Pattern.Join inner ? inner.conditions() : List.of());
     for (Condition condition : join.conditions()) {
-      if (condition instanceof Condition.Computed(Formula formula, _, EqualityJoin equality)
+      if (condition instanceof Condition.Computed(Formula formula, _, EqualityJoin equality, _, _)
           && equality != null
           && equality.comparesVariables()
           && conditions.stream().allMatch(Condition::isDeterministic)
@@ -73,6 +92,11 @@ final class EqualityPlanner {
   private boolean canUseIndex(List<Pattern> items, Formula equality) {
     return items.stream()
         .anyMatch(item ->
-            item instanceof Pattern.Quad quad && costs.bindsOnlyIdentities(quad, equality.slots()));
+            switch (item) {
+              case Pattern.Quad quad -> costs.bindsOnlyIdentities(quad, equality.slots());
+              case Pattern.Closure path ->
+                  SlotSet.of(path.start(), path.end()).intersects(equality.slots());
+              default -> false;
+            });
   }
 }

@@ -279,11 +279,12 @@ final class JoinEnumerator {
       boolean isKnown =
           Operands.isConstant(pair[0])
               ? pattern instanceof Pattern.Closure
-              : input.certain().contains(pair[0]) && pattern instanceof Pattern.Quad;
+              : input.certain().contains(pair[0])
+                  && (pattern instanceof Pattern.Quad || pattern instanceof Pattern.Closure);
       if (isKnown && !isRelated(input, pattern) && pattern.scope().certain().contains(pair[1])) {
         return input
             .addStep(
-                () -> new EqualityStep(pair[0], pair[1]),
+                () -> new EqualityStep(pair[0], pair[1], false),
                 input.rowCount(),
                 input.rowCount() * Costs.SCAN_ROW)
             .bindSlots(SlotSet.EMPTY, SlotSet.of(pair[1]));
@@ -293,7 +294,7 @@ final class JoinEnumerator {
   }
 
   private void collectEquality(Condition condition) {
-    if (condition instanceof Condition.Computed(_, Restriction restriction, _)
+    if (condition instanceof Condition.Computed(_, Restriction restriction, _, _, _)
         && restriction != null
         && restriction.alternatives().size() == 1
         && restriction.alternatives().getFirst()
@@ -304,7 +305,7 @@ final class JoinEnumerator {
         && !isOnText) {
       equalities.add(new int[] {operand, restriction.slot()});
     }
-    if (condition instanceof Condition.Computed(Formula formula, _, _)
+    if (condition instanceof Condition.Computed(Formula formula, _, _, _, _)
         && formula.source() instanceof ExprFunction2 function
         && (function instanceof E_Equals || function instanceof E_SameTerm)
         && function.getArg1().isVariable()

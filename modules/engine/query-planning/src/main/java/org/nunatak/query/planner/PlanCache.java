@@ -58,7 +58,7 @@ public final class PlanCache {
   private final Statistics statistics;
 
   private final long heapByteLimit;
-  private final List<Pattern.Quad> quads = new ArrayList<>();
+  private final List<Pattern.Quad> quads;
 
   private final QuadEstimator estimator;
   private int patternCount;
@@ -76,7 +76,7 @@ public final class PlanCache {
     this.heapByteLimit = heapByteLimit;
     this.query = query;
     this.statistics = statistics;
-    Patterns.visitQuads(query.pattern(), quads::add);
+    quads = query.listQuads();
     Patterns.visitPatterns(query.pattern(), _ -> patternCount++);
     estimator = new QuadEstimator(query, quads, statistics, rowCountAdjuster);
   }

@@ -6,7 +6,7 @@ import java.util.List;
  * Everything apart from the query on which a plan depends. Another node derives the same plan from
  * it, so that steps need no wire format.
  *
- * @param estimates the size of each triple pattern, in the order of {@code Patterns.visitQuads}
+ * @param estimates the size of each triple pattern, in the order of {@code LogicalQuery.listQuads}
  * @param isLocal whether the plan is for a node that serves all statements
  * @param assumesUniformKeys whether each join key counts as having the mean number of matches
  * @param measurements the results of the {@link Measurements}, in the order of their requests

@@ -2,6 +2,7 @@ package org.nunatak.query.planner;
 
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,11 +21,13 @@ import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Patterns;
 import org.nunatak.query.algebra.Repeatability;
+import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.algebra.Symbols;
 import org.nunatak.query.execution.Demand;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.operator.DecodedColumn;
 import org.nunatak.query.operator.DistinctStep;
+import org.nunatak.query.operator.EqualityStep;
 import org.nunatak.query.operator.ExtendStep;
 import org.nunatak.query.operator.GraphNameStep;
 import org.nunatak.query.operator.KeyedJoinStep;
@@ -49,6 +52,7 @@ final class Planner {
   /** Passing rows in is always chosen if it costs less than this. */
   private static final double NEGLIGIBLE_NANOS = 8000;
 
+  private static final double MAX_ALTERNATIVE_COST_SHARE = 0.5;
   private static final double MIN_DIVIDED_NANOS = 20e6;
   private static final double DIVIDED_TABLE_PREFERENCE = 2;
   private static final double SERVICE_CALL_NANOS = 4e6;
@@ -72,6 +76,7 @@ final class Planner {
   private record Branch(PartialPlan plan, double inputRowCount) {}
 
   private final Symbols symbols;
+  private final IdentityHashMap<Pattern.Join, Pattern> alternatives;
   private final CostModel costs;
 
   private final PartialPlan unit;
@@ -85,10 +90,12 @@ final class Planner {
   private final Set<Pattern> existsPatterns = Sets.newIdentityHashSet();
   private long planBytes;
 
-  private Planner(Symbols symbols, CostModel costs, Deadline deadline, LongConsumer memoryAccount) {
+  private Planner(
+      LogicalQuery query, CostModel costs, Deadline deadline, LongConsumer memoryAccount) {
     this.deadline = deadline;
     this.memoryAccount = memoryAccount;
-    this.symbols = symbols;
+    this.symbols = query.symbols();
+    this.alternatives = query.alternatives();
     this.costs = costs;
     this.equalities = new EqualityPlanner(costs);
     this.aggregations = new AggregationPlanner(this, symbols);
@@ -114,7 +121,7 @@ final class Planner {
       offset = slice.offset();
       limit = slice.limit();
     }
-    Planner planner = new Planner(query.symbols(), costs, deadline, memoryAccount);
+    Planner planner = new Planner(query, costs, deadline, memoryAccount);
     PartialPlan plan = planner.joinPattern(planner.unit, pattern);
     Pipeline pipeline = plan.buildPipeline();
     PlanSize size =
@@ -304,26 +311,32 @@ final class Planner {
   }
 
   /**
-   * Joins {@code input} with one result of {@code pattern}. If that is a product with all graph
-   * names, it can be cheaper to evaluate only the parts that the input matches. Variables that both
-   * sides always bind divide it into disjoint parts, so each solution is still produced once.
+   * Joins {@code input} with one result of {@code pattern}. For a small input, or a product with
+   * all graph names, it can be cheaper to evaluate only the parts that the input matches. Variables
+   * that both sides always bind divide it into disjoint parts, so each solution is still produced
+   * once.
    */
   private PartialPlan addUnrepeatableJoin(PartialPlan input, Pattern pattern) {
     PartialPlan hashing = addHashJoin(input, pattern, null);
     SlotSet keySlots =
         input.certain().intersect(pattern.scope().certain()).subtract(pattern.scope().hidden());
     if (pattern instanceof Pattern.PerGraph
-        || !Patterns.containsPattern(
-            pattern,
-            inner ->
-                inner instanceof Pattern.GraphName name && keySlots.contains(name.operand()))) {
+        || keySlots.isEmpty()
+        || (symbols.hasService()
+            && !Patterns.containsPattern(
+                pattern,
+                inner ->
+                    inner instanceof Pattern.GraphName name
+                        && keySlots.contains(name.operand())))) {
       return hashing;
     }
     PartialPlan keyed = addKeyedJoin(input, pattern, keySlots);
-    double runNanos =
-        costs.estimateDistinctCount(input, keySlots.toArray())
-            * (costs.getInputs().isLocal() ? LOCAL_RUN_NANOS : REMOTE_RUN_NANOS);
+    double runNanos = costs.estimateDistinctCount(input, keySlots.toArray()) * getRunNanos();
     return keyed.cost() + runNanos < hashing.cost() ? keyed : hashing;
+  }
+
+  private double getRunNanos() {
+    return costs.getInputs().isLocal() ? LOCAL_RUN_NANOS : REMOTE_RUN_NANOS;
   }
 
   /** Evaluates {@code pattern} once for each combination of values of {@code keySlots}. */
@@ -365,13 +378,14 @@ final class Planner {
     double rowCount = input.rowCount();
     return switch (pattern) {
       case Pattern.Quad quad -> costs.addLookup(quad, input);
-      case Pattern.Join join -> addJoin(input, join);
+      case Pattern.Join join -> chooseAlternative(input, join);
       case Pattern.LeftJoin join -> {
         Pattern.LeftJoin connected = equalities.connectOptional(join);
         yield addOptional(joinPattern(input, connected.left()), connected);
       }
       case Pattern.Union union -> addUnion(input, union);
-      case Pattern.Extend extend -> addExtend(joinPattern(input, extend.input()), extend);
+      case Pattern.Extend extend ->
+          addExtend(joinPattern(bindRenamedSlot(input, extend), extend.input()), extend);
       case Pattern.Values values ->
           input.addStep(
               () -> new ValuesStep(values),
@@ -394,10 +408,23 @@ final class Planner {
     };
   }
 
+  private PartialPlan chooseAlternative(PartialPlan input, Pattern.Join join) {
+    PartialPlan plain = addJoin(input, join);
+    Pattern alternative = alternatives.get(join);
+    if (alternative == null || input.possible().intersects(join.scope().mentioned())) {
+      return plain;
+    }
+    PartialPlan rewritten = joinPattern(input, alternative);
+    return rewritten.cost() < plain.cost() * MAX_ALTERNATIVE_COST_SHARE ? rewritten : plain;
+  }
+
   private PartialPlan addJoin(PartialPlan input, Pattern.Join join) {
     // Only the unit row certainly binds no variable that an inner condition must not see.
     Pattern.Join connected =
-        equalities.connectJoin(input.isUnit() ? IntervalCondition.pushBindsDown(join) : join);
+        equalities.connectJoin(
+            input.isUnit()
+                ? IntervalCondition.pushBindsDown(join)
+                : EqualityPlanner.connectInput(join, input));
     PartialPlan plan = new JoinEnumerator(this, connected).findPlan(input);
     return input.isUnit() && !symbols.hasService()
         ? SemiJoinPlanner.improvePlan(this, connected, plan)
@@ -459,6 +486,23 @@ final class Planner {
         .addOrigins(Collections.max(plans, Comparator.comparingDouble(PartialPlan::rowCount)));
   }
 
+  /** Gives the variable that {@code extend} renames the value that the input has for its result. */
+  private static PartialPlan bindRenamedSlot(PartialPlan input, Pattern.Extend extend) {
+    int slot = extend.findRenamedSlot();
+    if (slot == Operands.NONE
+        || !input.certain().contains(extend.slot())
+        || input.possible().contains(slot)) {
+      return input;
+    }
+    return input
+        .addStep(
+            () -> new EqualityStep(extend.slot(), slot, true),
+            input.rowCount(),
+            input.rowCount() * Costs.SCAN_ROW)
+        .bindSlots(SlotSet.of(slot), SlotSet.of(slot))
+        .copyOrigin(extend.slot(), slot);
+  }
+
   private PartialPlan addExtend(PartialPlan input, Pattern.Extend extend) {
     Formula formula = extend.formula();
     DecodedColumn decoded = conditions.findDecodedColumn(input, formula);
@@ -506,6 +550,20 @@ final class Planner {
   private PartialPlan addPerGraph(PartialPlan input, Pattern.PerGraph perGraph) {
     SlotSet graph = perGraph.graphSlots();
     PartialPlan graphs = joinGraphNames(input, graph);
+    // A slice is empty in the graphs in which its input is.
+    if (perGraph.input() instanceof Pattern.Slice slice
+        && !input.possible().intersects(graph)
+        && input.getSubstitutedSlots(perGraph).isEmpty()
+        && !symbols.hasService()
+        && slice.input().scope().certain().containsAll(graph)
+        && Repeatability.isRepeatable(slice.input())) {
+      Pattern names = Patterns.createDistinct(slice.input(), graph);
+      PartialPlan matching = input.isUnit() ? planProjection(names) : joinPattern(input, names);
+      if (matching.cost() + matching.rowCount() * getRunNanos()
+          < graphs.cost() + graphs.rowCount() * getRunNanos()) {
+        graphs = matching;
+      }
+    }
     SlotSet passed = graph.union(input.getSubstitutedSlots(perGraph));
     PartialPlan inner = passRows(graphs.startNested(passed, graph), perGraph.input());
     return addNestedJoin(graphs, inner, perGraph, passed, true);
@@ -537,7 +595,9 @@ final class Planner {
           case Pattern.Distinct distinct ->
               input.addStep(
                   () -> new DistinctStep(inner.buildPipeline(), distinct.slots()),
-                  estimateGroupCount(input, inner, distinct.slots()),
+                  Math.min(
+                      estimateGroupCount(input, inner, distinct.slots()),
+                      input.rowCount() * countListedValues(distinct)),
                   cost);
           case Pattern.Slice slice ->
               input.addStep(
@@ -561,6 +621,13 @@ final class Planner {
       }
     }
     return group.keySlots().length == 1 ? plan.markDistinct(group.keySlots()[0]) : plan;
+  }
+
+  /** Returns the product of the numbers of constants that filters allow for the keys. */
+  private static double countListedValues(Pattern.Distinct distinct) {
+    return Arrays.stream(distinct.slots())
+        .mapToDouble(slot -> Restriction.countListedValues(distinct.input(), slot))
+        .reduce(1, (product, count) -> product * count);
   }
 
   private double estimateGroupCount(PartialPlan input, PartialPlan inner, int[] keySlots) {

@@ -1,5 +1,6 @@
 package org.nunatak.query.planner;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -45,7 +46,7 @@ public final class TextPlanner {
         TextRestriction text = restriction.text();
         if (text != null
             && rowCount >= MIN_PATTERN_ROW_COUNT
-            && canSeekObjects(quad, restriction.slot(), bindings)) {
+            && canSeekTerms(quad, restriction.slot(), bindings)) {
           addCandidates(
               text, computeMatchLimit(plan, rowCount), bindings, search, snapshot.getAsLong());
         }
@@ -79,11 +80,11 @@ public final class TextPlanner {
     }
   }
 
-  private static boolean canSeekObjects(Pattern.Quad quad, int slot, Bindings bindings) {
+  private static boolean canSeekTerms(Pattern.Quad quad, int slot, Bindings bindings) {
     int constantMask = TriplePattern.of(quad, bindings.constants()).getConstantMask();
-    return quad.operands()[Pattern.Quad.OBJECT] == slot
-        && AccessPath.choosePath(constantMask, 0, Pattern.Quad.OBJECT).getNextPosition()
-            == Pattern.Quad.OBJECT;
+    int position = Ints.indexOf(quad.operands(), slot);
+    return position != Pattern.Quad.GRAPH
+        && AccessPath.choosePath(constantMask, 0, position).getNextPosition() == position;
   }
 
   /** Under a LIMIT, the index costs the matches, and a scan the rows between two matches. */

@@ -20,6 +20,7 @@ import org.apache.jena.sparql.expr.ExprTransformCopy;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.ArgumentGroups;
 import org.nunatak.expression.Expression;
+import org.nunatak.query.algebra.Connectives;
 
 /**
  * Turns the comparisons of one operand with constants in a balanced chain into IN or NOT IN, which
@@ -48,8 +49,7 @@ final class EqualityChains extends ExprTransformCopy {
     if (!isOr && !(function instanceof E_LogicalAnd)) {
       return chain;
     }
-    List<Expr> links = new ArrayList<>();
-    collectLinks(chain, isOr, links);
+    List<Expr> links = isOr ? Connectives.listDisjuncts(chain) : Connectives.listConjuncts(chain);
     Map<Expr, List<Expr>> membersByOperand = new LinkedHashMap<>();
     for (Expr link : links) {
       Membership membership = findMembership(link, isOr);
@@ -73,15 +73,10 @@ final class EqualityChains extends ExprTransformCopy {
         merged.add(link);
       }
     }
-    return merged.size() == links.size() ? chain : createChain(merged, isOr);
-  }
-
-  private static void collectLinks(Expr chain, boolean isOr, List<Expr> links) {
-    if (isOr ? chain instanceof E_LogicalOr : chain instanceof E_LogicalAnd) {
-      chain.getFunction().getArgs().forEach(operand -> collectLinks(operand, isOr, links));
-    } else {
-      links.add(chain);
+    if (merged.size() == links.size()) {
+      return chain;
     }
+    return isOr ? Connectives.createDisjunction(merged) : Connectives.createConjunction(merged);
   }
 
   private static @Nullable Membership findMembership(Expr link, boolean isOr) {
@@ -98,15 +93,5 @@ final class EqualityChains extends ExprTransformCopy {
       }
     }
     return membership != null && Expression.isDeterministic(membership.operand) ? membership : null;
-  }
-
-  private static Expr createChain(List<Expr> links, boolean isOr) {
-    int half = links.size() / 2;
-    if (half == 0) {
-      return links.getFirst();
-    }
-    Expr left = createChain(links.subList(0, half), isOr);
-    Expr right = createChain(links.subList(half, links.size()), isOr);
-    return isOr ? new E_LogicalOr(left, right) : new E_LogicalAnd(left, right);
   }
 }
