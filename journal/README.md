@@ -84,6 +84,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [The word index](word-index.md)
 - [Building the text index](text-index-build.md)
 - [Finding and removing cliffs in analytic queries](analytic-cliffs.md)
+- [Queries that scanned for a few rows](selective-rewrites.md)
 - [Counting runs and matches instead of producing their rows](weighted-rows.md)
 - [Replanning a path search that exceeds its estimate](path-replanning.md)
 - [Joins over data on other nodes](remote-reads.md)

@@ -28,8 +28,9 @@ public record LogicalQuery(
       Patterns.visitPatterns(
           pattern,
           visited -> {
-            Pattern alternative = visited instanceof Pattern.Join join ? alternatives.get(join) : null;
- if (alternative != null) {
+            Pattern alternative =
+                visited instanceof Pattern.Join join ? alternatives.get(join) : null;
+            if (alternative != null) {
               Patterns.visitQuads(
                   alternative,
                   quad -> {

@@ -45,8 +45,7 @@ final class PathSeeding {
 
   private static boolean restrictsSlot(Condition condition, int slot) {
     Restriction restriction = condition.restriction();
-    return restriction != null && restriction.slot() == slot
-        && restriction.kinds().isEmpty();
+    return restriction != null && restriction.slot() == slot && restriction.kinds().isEmpty();
   }
 
   /**

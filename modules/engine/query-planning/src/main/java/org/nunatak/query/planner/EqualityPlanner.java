@@ -44,7 +44,8 @@ final class EqualityPlanner {
       return join;
     }
     for (Condition condition : join.conditions()) {
-      if (condition instanceof Condition.Computed(_, _, EqualityJoin equality, _, _) && equality != null
+      if (condition instanceof Condition.Computed(_, _, EqualityJoin equality, _, _)
+          && equality != null
           && !equality.comparesVariables()
           && equality.connectOuterRows(join, input.certain()) instanceof Pattern.Join connected) {
         return connected;
