@@ -62,3 +62,7 @@ and the reason is unknown. The stall of the first 10 s ended [the growing heap](
 ## 12 billion triples, with profiles (0d822836)
 
 **Question.** Which threads use the cores and wait for them in each step, and what do the stages of large joins wait for, alone and in the working day? Half of a load's CPU time is unexplained.
+
+## The stand-in, with and without profiles
+
+**Question.** On 200 machines with 2 billion triples, are fetch trees over a quarter slower than read copies in profiles, with repeated and with varied shapes? Profiles stay only if they are in both.

@@ -76,6 +76,6 @@ final class Disjunction {
       exclusions.add(
           new E_Coalesce(new ExprList(List.of(new E_LogicalNot(condition), NodeValue.TRUE))));
     }
-    return branches;
+    return List.copyOf(branches);
   }
 }
