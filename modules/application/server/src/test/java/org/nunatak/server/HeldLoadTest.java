@@ -367,7 +367,7 @@ class HeldLoadTest {
     return new LoadPolicy(RetractionLimit.parseLimit(text), 0, false, "");
   }
 
-  private static long holdLoad(TestClient client, String quads) throws Exception {
+  static long holdLoad(TestClient client, String quads) throws Exception {
     return replaceGraphs(client, quads, HOLD).heldLoadId();
   }
 

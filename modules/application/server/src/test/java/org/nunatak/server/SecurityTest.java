@@ -62,7 +62,8 @@ class SecurityTest {
                   "GET /export",
                   "GET /snapshots",
                   "GET /diff",
-                  "GET /changes"),
+                  "GET /changes",
+                  "GET /commits"),
           Role.WRITE,
               List.of(
                   "POST /update",

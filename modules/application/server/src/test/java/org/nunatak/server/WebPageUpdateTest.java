@@ -9,6 +9,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.NoAlertPresentException;
 import org.openqa.selenium.WindowType;
 
 /** An update commits once for each time that its user means it, and the page shows its outcome. */
@@ -49,6 +50,43 @@ class WebPageUpdateTest extends BrowserTestBase {
     awaitText("#commit-table", "(anonymous) 0 2 Undo commit");
     assertThat(client.sendRequest("GET", "/export").body()).isEmpty();
     finishTest("commits");
+  }
+
+  @Test
+  void previewsPublishesAndAbortsHeldLoads() throws Exception {
+    long publishedId = HeldLoadTest.holdLoad(client, "<urn:s> <urn:p> \"published\" <urn:g> .\n");
+    long abortedId = HeldLoadTest.holdLoad(client, "<urn:s> <urn:p> \"aborted\" <urn:h> .\n");
+    browser.get(client.url() + "#commits");
+    awaitText("#held-table", abortedId + " (anonymous)");
+    clickElement("#held-table a");
+    awaitText("#tabs", "Shared query");
+    clickElement("#run");
+    awaitText("#request-status", "in a preview of load " + publishedId);
+    assertThat(readText("#results")).contains("published").doesNotContain("aborted");
+
+    browser.findElement(By.linkText("Commits")).click();
+    clickElement("[aria-label='Abort load %d']".formatted(abortedId));
+    browser.switchTo().alert().accept();
+    awaitText("#commit-status", "is aborted");
+    waitUntil(() -> !readText("#held-table").contains(abortedId + " (anonymous)"));
+    clickElement("[aria-label='Publish load %d']".formatted(publishedId));
+    waitUntil(this::hasAlert);
+    assertThat(browser.switchTo().alert().getText()).contains("adds 1 and retracts 0");
+    browser.switchTo().alert().accept();
+
+    awaitText("#commit-status", "is published as commit");
+    assertThat(client.sendRequest("GET", "/export").body())
+        .contains("published")
+        .doesNotContain("aborted");
+    finishTest("held-loads");
+  }
+
+  private boolean hasAlert() {
+    try {
+      return browser.switchTo().alert() != null;
+    } catch (NoAlertPresentException _) {
+      return false;
+    }
   }
 
   @Test

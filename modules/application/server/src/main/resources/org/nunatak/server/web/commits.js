@@ -1,5 +1,6 @@
 // The view that lists commits and undoes them. Its address holds the filters.
 import { createElement, createMessageHeader, fetchJson, onFirstClick, sendRequest, showMessage } from "./elements.js";
+import { showHeldLoads } from "./held-loads.js";
 import { getSession } from "./session.js";
 import { fillTable, formatCount } from "./tables.js";
 
@@ -28,13 +29,13 @@ async function undoCommit({ timestamp }) {
   const message = prompt(`Undo all changes of commit ${timestamp} as a new commit, with this message?`, `Undo commit ${timestamp}`);
   if (message === null) return;
   showMessage("#commits-error");
-  showMessage("#undo-status", `Undoing commit ${timestamp}…`);
+  showMessage("#commit-status", `Undoing commit ${timestamp}…`);
   try {
     const report = await (await sendRequest(`undo?commit=${timestamp}`, { method: "POST", headers: createMessageHeader(message) })).json();
-    showMessage("#undo-status", `Commit ${report.timestamp} has undone commit ${timestamp}.`);
+    showMessage("#commit-status", `Commit ${report.timestamp} has undone commit ${timestamp}.`);
     await showCommits();
   } catch (error) {
-    showMessage("#undo-status");
+    showMessage("#commit-status");
     showMessage("#commits-error", error.status < 500 ? error.message : `${error.message} The undo may have been committed. Repeat it: a commit is undone at most once.`);
   }
 }
@@ -58,6 +59,7 @@ export async function showCommits() {
   const table = document.querySelector("#commit-table");
   const note = document.querySelector("#commits-note");
   note.replaceChildren("Loading…");
+  showHeldLoads(showCommits).catch((error) => showMessage("#held-error", error.message));
   try {
     const list = await fetchJson("commits", { ...filters, limit: PAGE_SIZE }, signal);
     fillTable(table, list.commits, {
@@ -82,7 +84,7 @@ export async function showCommits() {
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  showMessage("#undo-status");
+  showMessage("#commit-status");
   const address = createCommitsAddress(Object.fromEntries(fields.map(({ name, value }) => [name, value.trim().replace(/^<(.*)>$/, "$1")])));
   if (address === location.hash) showCommits();
   else location.hash = address;

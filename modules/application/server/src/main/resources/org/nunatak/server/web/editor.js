@@ -2,6 +2,7 @@ import { completeTerm } from "./completion.js";
 import { createElement, onFirstClick, sendRequest, showMessage } from "./elements.js";
 import { EXAMPLES } from "./examples.js";
 import { FORMATTING_OPTIONS } from "./formatting.js";
+import { findHeldLoad } from "./held-loads.js";
 import { QueryTabs } from "./query-tabs.js";
 import { readTable, showTable, sortTable } from "./result-table.js";
 import { getSession, hasRole, refreshSession } from "./session.js";
@@ -45,7 +46,8 @@ let lastKeyPressMillis = -Infinity;
 function createParameters(values) {
   const { snapshot } = tabs.getActiveTab();
   const inference = inferenceCheckbox.checked && { inference: true };
-  return new URLSearchParams({ ...values, "union-graph": unionCheckbox.checked, ...inference, ...(snapshot && { snapshot }) });
+  const held = findHeldLoad(snapshot);
+  return new URLSearchParams({ ...values, "union-graph": unionCheckbox.checked, ...inference, ...(held ? { held } : snapshot && { snapshot }) });
 }
 
 /** Saves the result of a query that is too long for a URL. */
@@ -162,7 +164,8 @@ async function sendQuery(text, signal) {
     const snapshot = response.headers.get("Nunatak-Snapshot");
     const table = await readTable(response);
     const seconds = ((performance.now() - startMillis) / 1000).toFixed(3);
-    const status = `${describeTable(table)} in ${seconds} s at snapshot ${snapshot}.${parameters.has("inference") && !table.isBoolean ? INFERENCE_NOTE : ""}`;
+    const source = parameters.has("held") ? `in a preview of load ${parameters.get("held")}; links show the published data` : `at snapshot ${snapshot}`;
+    const status = `${describeTable(table)} in ${seconds} s ${source}.${parameters.has("inference") && !table.isBoolean ? INFERENCE_NOTE : ""}`;
     return { parameters, table, snapshot: parameters.get("snapshot") ?? snapshot, status };
   } catch (error) {
     return describeFailure(error, signal);
@@ -300,7 +303,7 @@ function startEditor() {
       ...FORMATTING_OPTIONS.extraKeys,
       "Ctrl-Enter": runOnKeyPress,
       "Cmd-Enter": runOnKeyPress,
-      "Ctrl-Space": () => completeTerm(yasqe, tabs.getActiveTab().snapshot),
+      "Ctrl-Space": () => completeTerm(yasqe, createParameters({}).get("snapshot")),
       Esc: () => document.querySelector("#run:enabled, #stop").focus(),
     },
   });
