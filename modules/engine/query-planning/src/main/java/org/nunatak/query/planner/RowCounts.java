@@ -30,8 +30,14 @@ final class RowCounts {
   /** After this time a count is not used at all. */
   private static final long MAX_AGE_NANOS = Duration.ofMinutes(5).toNanos();
 
-  /** The keys in sorted, disjoint {@code intervals}. */
-  record KeySet(IndexOrder order, List<KeyInterval> intervals) {}
+  /** The keys in sorted, disjoint intervals. A pattern is cheaper to compare than its interval. */
+  sealed interface KeySet permits TriplePattern, Intervals {
+    IndexOrder order();
+
+    List<KeyInterval> intervals();
+  }
+
+  record Intervals(IndexOrder order, List<KeyInterval> intervals) implements KeySet {}
 
   /** {@code owner} is the only source for which the count is valid, if there is one. */
   private record Entry(
@@ -48,7 +54,7 @@ final class RowCounts {
             memory,
             "row counts",
             Math.min(MAX_CACHE_BYTES, memory.getHeapBytes() / 64),
-            (keys, _) -> INTERVAL_BYTES * (1 + keys.intervals.size()));
+            (keys, _) -> INTERVAL_BYTES * (1 + keys.intervals().size()));
   }
 
   /** Returns a count of data on other nodes if it is cached, or else -1. */
@@ -88,7 +94,7 @@ final class RowCounts {
 
   CompletableFuture<Long> measureRowCount(StatementSource source, KeySet keys, boolean cachesZero) {
     return source
-        .requestRowCount(keys.order, keys.intervals)
+        .requestRowCount(keys.order(), keys.intervals())
         .thenApply(rowCount -> {
           long nowNanos = System.nanoTime();
           WeakReference<StatementSource> owner =

@@ -79,7 +79,7 @@ public final class Statistics {
 
   /** Replaces the cached count of {@code pattern} with a current one. */
   void refreshRowCount(StatementSource source, TriplePattern pattern) {
-    Futures.await(rowCounts.measureRowCount(source, getKeys(pattern), false));
+    Futures.await(rowCounts.measureRowCount(source, pattern, false));
   }
 
   /** Returns a recent estimate of the statements in the named graph {@code graph}. */
@@ -108,9 +108,8 @@ public final class Statistics {
     }
 
     void addRowCount(TriplePattern pattern) {
-      RowCounts.KeySet keys = getKeys(pattern);
-      if (!pattern.isUnsatisfiable() && rowCounts.findRowCount(source, keys) < 0) {
-        measurementsByKey.put(keys, _ -> getRowCount(source, pattern));
+      if (!pattern.isUnsatisfiable() && rowCounts.findRowCount(source, pattern) < 0) {
+        measurementsByKey.put(pattern, _ -> getRowCount(source, pattern));
       }
     }
 
@@ -134,7 +133,7 @@ public final class Statistics {
     }
 
     void addSample(TriplePattern pattern, int position) {
-      long rowCount = rowCounts.findRowCount(source, getKeys(pattern));
+      long rowCount = rowCounts.findRowCount(source, pattern);
       Column column = new Column(pattern, getSizeClass(rowCount), position);
       if (!pattern.isUnsatisfiable() && samples.findValue(column) == null) {
         measurementsByKey.put(
@@ -157,12 +156,9 @@ public final class Statistics {
     }
   }
 
-  private static RowCounts.KeySet getKeys(TriplePattern pattern) {
-    return new RowCounts.KeySet(pattern.getPath().order(), pattern.getIntervals());
-  }
 
   private static RowCounts.KeySet getGraphKeys(long graph) {
-    return new RowCounts.KeySet(
+    return new RowCounts.Intervals(
         IndexOrder.GSPO, List.of(Prefixes.createInterval(new long[] {graph})));
   }
 
@@ -206,7 +202,7 @@ public final class Statistics {
       int leftPosition,
       TriplePattern right,
       int rightPosition) {
-    return selectivities.findValue(createJoinKey(source, left, leftPosition, right, rightPosition))
+    return selectivities.findValue(createJoinKey(left, leftPosition, getRowCount(source, left), right, rightPosition, getRowCount(source, right)))
         != null;
   }
 
@@ -214,15 +210,16 @@ public final class Statistics {
     return new Column(pattern, getSizeClass(getRowCount(source, pattern)), position);
   }
 
-  private JoinKey createJoinKey(
-      StatementSource source,
+  private static JoinKey createJoinKey(
       TriplePattern left,
       int leftPosition,
+      long leftCount,
       TriplePattern right,
-      int rightPosition) {
-    Column leftColumn = createColumn(source, left, leftPosition);
-    Column rightColumn = createColumn(source, right, rightPosition);
-    return getRowCount(source, left) <= getRowCount(source, right)
+      int rightPosition,
+      long rightCount) {
+    Column leftColumn = new Column(left, getSizeClass(leftCount), leftPosition);
+    Column rightColumn = new Column(right, getSizeClass(rightCount), rightPosition);
+    return leftCount <= rightCount
         ? new JoinKey(leftColumn, rightColumn)
         : new JoinKey(rightColumn, leftColumn);
   }
@@ -249,7 +246,7 @@ public final class Statistics {
     return matchCount >= MIN_PREDICTING_MATCH_COUNT || !mayMeasure
         ? Math.ceilDiv(rowCount * Math.max(1, matchCount), Math.max(1, sample.length))
         : Futures.await(
-            rowCounts.requestRowCount(source, new RowCounts.KeySet(path.order(), intervals), true));
+            rowCounts.requestRowCount(source, new RowCounts.Intervals(path.order(), intervals), true));
   }
 
   private CompletableFuture<Long> requestRowCount(StatementSource source, TriplePattern pattern) {
@@ -257,7 +254,7 @@ public final class Statistics {
     boolean cachesZero = (pattern.subject() | pattern.object()) != 0;
     return pattern.isUnsatisfiable()
         ? CompletableFuture.completedFuture(0L)
-        : rowCounts.requestRowCount(source, getKeys(pattern), cachesZero);
+        : rowCounts.requestRowCount(source, pattern, cachesZero);
   }
 
   /**
@@ -265,7 +262,7 @@ public final class Statistics {
    * {@code position}: a constant that is not frequent in the sample gets the average.
    */
   long predictRowCount(StatementSource source, TriplePattern pattern, int position) {
-    long cachedCount = rowCounts.findRowCount(source, getKeys(pattern));
+    long cachedCount = rowCounts.findRowCount(source, pattern);
     if (cachedCount > 0) {
       return cachedCount;
     }
@@ -285,7 +282,7 @@ public final class Statistics {
   static long measureRowCount(StatementSource source, TriplePattern pattern) {
     return pattern.isUnsatisfiable()
         ? 0
-        : source.estimateRowCount(pattern.getPath().order(), pattern.getIntervals());
+        : source.estimateRowCount(pattern.order(), pattern.intervals());
   }
 
   /** Returns the fraction of all pairs of rows of two patterns that agree in the two positions. */
@@ -297,7 +294,7 @@ public final class Statistics {
       int rightPosition) {
     long leftCount = getRowCount(source, left);
     long rightCount = getRowCount(source, right);
-    JoinKey key = createJoinKey(source, left, leftPosition, right, rightPosition);
+    JoinKey key = createJoinKey(left, leftPosition, leftCount, right, rightPosition, rightCount);
     Column smaller = key.smaller;
     Column larger = key.larger;
     return selectivities.getValue(
@@ -354,7 +351,7 @@ public final class Statistics {
   }
 
   boolean hasGraphCount(StatementSource source) {
-    long rowCount = rowCounts.findRowCount(source, getKeys(ALL_STATEMENTS));
+    long rowCount = rowCounts.findRowCount(source, ALL_STATEMENTS);
     return rowCount >= 0
         && distinctCounts.findValue(
                 new Column(ALL_STATEMENTS, getSizeClass(rowCount), AccessPath.NO_POSITION))
@@ -383,12 +380,12 @@ public final class Statistics {
   }
 
   private static long[] measureSample(StatementSource source, TriplePattern pattern, int position) {
-    IndexOrder order = pattern.getPath().order();
+    IndexOrder order = pattern.order();
     int keyColumn =
         IntStream.range(0, IndexOrder.COLUMN_COUNT)
             .filter(i -> order.getQuadColumn(i) == position)
             .sum();
-    return source.sampleKeys(order, pattern.getIntervals(), SAMPLE_SIZE).stream()
+    return source.sampleKeys(order, pattern.intervals(), SAMPLE_SIZE).stream()
         .mapToLong(key -> Keys.getValue(key, keyColumn))
         .sorted()
         .toArray();

@@ -1,4 +1,5 @@
 package org.nunatak.query.planner;
+import org.nunatak.storage.key.IndexOrder;
 
 import java.util.List;
 import org.nunatak.query.access.AccessPath;
@@ -8,7 +9,7 @@ import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.term.TermIds;
 
 /** The subject, predicate and object IDs of a triple pattern, with 0 for a variable. */
-record TriplePattern(long subject, long predicate, long object) {
+record TriplePattern(long subject, long predicate, long object) implements RowCounts.KeySet {
   static TriplePattern of(Pattern.Quad quad, long[] constants) {
     int[] operands = quad.operands();
     return new TriplePattern(
@@ -42,7 +43,13 @@ record TriplePattern(long subject, long predicate, long object) {
     return AccessPath.choosePath(getConstantMask(), 0, AccessPath.NO_POSITION);
   }
 
-  List<KeyInterval> getIntervals() {
+  @Override
+  public IndexOrder order() {
+    return getPath().order();
+  }
+
+  @Override
+  public List<KeyInterval> intervals() {
     return List.of(getPath().createPrefix(getValues()).getInterval(0));
   }
 

@@ -232,12 +232,14 @@ final class JenaParser extends SPARQLParser11 {
   /** The character stream has decoded four-digit escapes; any other backslash is a character. */
   @Override
   protected String resolveQuotedIRI(String image, int line, int column) {
-    String iri =
-        LONG_ESCAPE
-            .matcher(stripQuotes(image))
+    String iri = stripQuotes(image);
+    if (iri.indexOf('\\') >= 0) {
+      iri = LONG_ESCAPE
+            .matcher(iri)
             .replaceAll(escape ->
                 Matcher.quoteReplacement(
                     Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
+    }
     checkString(iri, line, column);
     OptionalInt delimiter = iri.chars().filter(IriSyntax::isDelimiter).findFirst();
     if (delimiter.isPresent()) {

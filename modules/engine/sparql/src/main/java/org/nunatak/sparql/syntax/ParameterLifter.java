@@ -1,4 +1,6 @@
 package org.nunatak.sparql.syntax;
+import org.apache.jena.atlas.io.IndentedWriter;
+import com.google.common.io.CharStreams;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -78,9 +80,17 @@ final class ParameterLifter extends TransformCopy {
     // To abbreviate a number, Jena would parse it, in time quadratic in its length.
     SerializationContext context = new SerializationContext();
     context.setUsePlainLiterals(false);
-    IndentedLineBuffer text = new IndentedLineBuffer();
-    liftedPatterns.forEach(pattern -> pattern.output(text, context));
-    return text.asString().contains(MARKER_PREFIX);
+    StringBuilder text = new StringBuilder();
+    // Jena's own methods lay out each character.
+    IndentedWriter writer =
+        new IndentedWriter(CharStreams.asWriter(text)) {
+          @Override
+          public void print(String part) {
+            text.append(part);
+          }
+        };
+    liftedPatterns.forEach(pattern -> pattern.output(writer, context));
+    return text.indexOf(MARKER_PREFIX) >= 0;
   }
 
   Op liftPattern(Op source) {
