@@ -259,6 +259,7 @@ class RemoteReadTest {
       strings = {
         "SELECT * { { :item%1$d ?p ?a } UNION { GRAPH ?g { :item%1$d ?p ?a } } }",
         "SELECT * { :item%d :label ?a OPTIONAL { ?a ?p ?b } }",
+        "SELECT * { { ?a ?p :item%1$d } UNION { GRAPH ?g { ?a ?p :item%1$d } } }",
         "SELECT * { GRAPH ?g {} }"
       })
   void takesNoSecondRound(String template) {
@@ -278,6 +279,13 @@ class RemoteReadTest {
         assertThat(trace.getRoundsByCause()).doesNotContainKey("query.read");
       }
     }
+  }
+
+  @Test
+  void allIncomingStatementsServeLaterLookupsOfOnePredicate() {
+    traceQueries(
+        "SELECT * { { ?a ?p :item%1$d } UNION { ?a (:parent|^:next)+ :item%1$d } UNION { GRAPH ?g { ?a :class :item%1$d } } }",
+        3, 1_333);
   }
 
   @Test

@@ -43,7 +43,20 @@ final class StarCache {
     while (rows != null && !Star.includesPredicate(rows.predicates, predicate)) {
       rows = rows.next;
     }
-    return rows;
+    return rows == null && order == IndexOrder.POS ? findIncomingRows(node) : rows;
+  }
+
+  /**
+   * Returns a complete OSP star with the columns of POS. The rows of each predicate are in POS
+   * order too.
+   */
+  private @Nullable Rows findIncomingRows(long node) {
+    Rows rows = findRows(IndexOrder.OSP, node, Star.NO_PREDICATE);
+    if (rows == null || rows.firstPage != null) {
+      return null;
+    }
+    long[][] columns = {rows.columns[2], null, rows.columns[1], rows.columns[3]};
+    return new Rows(rows.predicates, columns, rows.start, rows.end, rows.arrivalHop, null, null);
   }
 
   private Long2ObjectOpenHashMap<Rows> getRowsByNode(IndexOrder order) {

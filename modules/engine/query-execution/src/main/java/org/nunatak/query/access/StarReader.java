@@ -20,6 +20,9 @@ final class StarReader implements RowReader {
   /** A larger batch amortizes its messages, and later filters may discard most of its subjects. */
   private static final int MAX_PREFIX_COUNT = 2048;
 
+  /** The statements of more nodes may exceed one reply, which would then be wasted. */
+  private static final int MAX_REUSED_NODE_COUNT = 16;
+
   private final ClusterSource source;
   private final ClusterReader reader;
   private final StarCache cache;
@@ -256,7 +259,9 @@ final class StarReader implements RowReader {
         tasks.add(new FetchTree.Task(tree, nodes));
       }
     }
-    if (ownTree.hasSuccessors() || !tasks.isEmpty()) {
+    // A plain read of all predicates is not cached, and inference repeats it in many branches.
+    boolean isReusable = star.hasAllPredicates() && nodes.length <= MAX_REUSED_NODE_COUNT;
+    if (ownTree.hasSuccessors() || !tasks.isEmpty() || isReusable) {
       tasks.addFirst(new FetchTree.Task(ownTree, nodes));
       source.getStars().startTasks(tasks, source.needsTerms());
     }

@@ -156,7 +156,6 @@ public final class Statistics {
     }
   }
 
-
   private static RowCounts.KeySet getGraphKeys(long graph) {
     return new RowCounts.Intervals(
         IndexOrder.GSPO, List.of(Prefixes.createInterval(new long[] {graph})));
@@ -202,7 +201,14 @@ public final class Statistics {
       int leftPosition,
       TriplePattern right,
       int rightPosition) {
-    return selectivities.findValue(createJoinKey(left, leftPosition, getRowCount(source, left), right, rightPosition, getRowCount(source, right)))
+    return selectivities.findValue(
+            createJoinKey(
+                left,
+                leftPosition,
+                getRowCount(source, left),
+                right,
+                rightPosition,
+                getRowCount(source, right)))
         != null;
   }
 
@@ -246,7 +252,8 @@ public final class Statistics {
     return matchCount >= MIN_PREDICTING_MATCH_COUNT || !mayMeasure
         ? Math.ceilDiv(rowCount * Math.max(1, matchCount), Math.max(1, sample.length))
         : Futures.await(
-            rowCounts.requestRowCount(source, new RowCounts.Intervals(path.order(), intervals), true));
+            rowCounts.requestRowCount(
+                source, new RowCounts.Intervals(path.order(), intervals), true));
   }
 
   private CompletableFuture<Long> requestRowCount(StatementSource source, TriplePattern pattern) {

@@ -1,10 +1,10 @@
 package org.nunatak.query.planner;
-import org.nunatak.storage.key.IndexOrder;
 
 import java.util.List;
 import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
+import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.term.TermIds;
 

@@ -234,11 +234,12 @@ final class JenaParser extends SPARQLParser11 {
   protected String resolveQuotedIRI(String image, int line, int column) {
     String iri = stripQuotes(image);
     if (iri.indexOf('\\') >= 0) {
-      iri = LONG_ESCAPE
-            .matcher(iri)
-            .replaceAll(escape ->
-                Matcher.quoteReplacement(
-                    Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
+      iri =
+          LONG_ESCAPE
+              .matcher(iri)
+              .replaceAll(escape ->
+                  Matcher.quoteReplacement(
+                      Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
     }
     checkString(iri, line, column);
     OptionalInt delimiter = iri.chars().filter(IriSyntax::isDelimiter).findFirst();

@@ -1,14 +1,13 @@
 package org.nunatak.sparql.syntax;
-import org.apache.jena.atlas.io.IndentedWriter;
-import com.google.common.io.CharStreams;
 
+import com.google.common.io.CharStreams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.apache.jena.atlas.io.IndentedLineBuffer;
+import org.apache.jena.atlas.io.IndentedWriter;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.algebra.Op;
