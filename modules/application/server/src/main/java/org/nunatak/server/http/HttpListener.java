@@ -11,6 +11,7 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import java.time.Duration;
@@ -80,6 +81,10 @@ public final class HttpListener {
             .setTcpKeepAlive(true);
     if (keyManagers != null) {
       options.setSsl(true).setKeyCertOptions(KeyCertOptions.wrap(keyManagers));
+      // Handshakes run on the event loops, and BoringSSL's are fast without a warm-up.
+      if (OpenSSLEngineOptions.isAvailable()) {
+        options.setSslEngineOptions(new OpenSSLEngineOptions());
+      }
     }
     try {
       vertx
