@@ -51,6 +51,10 @@ final class JvmOptions {
     options.addAll(listInliningOptions(settings));
     options.addAll(listFootprintOptions(heapBytes));
     options.addAll(collectorOptions);
+    if (usesZgc) {
+      // It uses them only to avoid a stall. The default is a quarter of the cores.
+      options.add("-XX:ConcGCThreads=" + Math.ceilDiv(getCoreCount(settings), 2));
+    }
     options.addAll(
         List.of(
             "-XX:+ExitOnOutOfMemoryError",
@@ -92,8 +96,11 @@ final class JvmOptions {
   static List<String> listHeapOptions(
       long heapBytes, int localNodeCount, long machineBytes, boolean usesZgc) {
     if (shouldPreTouch(heapBytes, localNodeCount, machineBytes)) {
+      // Otherwise ZGC lets the heap fill to 95%, and one large array stalls all allocations.
+      String softLimitOption = "-XX:SoftMaxHeapSize=" + (heapBytes >> 20) * 85 / 100 + "m";
       return usesZgc
-          ? List.of("-Xms64m", "-XX:-ZUncommit", formatAllocationOption(heapBytes >> 20))
+          ? List.of(
+              "-Xms64m", softLimitOption, "-XX:-ZUncommit", formatAllocationOption(heapBytes >> 20))
           : List.of("-Xms" + (heapBytes >> 20) + "m", "-XX:+AlwaysPreTouch");
     }
     // A heap this large competes with the page cache, so it exceeds this size only while it must.
@@ -108,6 +115,11 @@ final class JvmOptions {
 
   private static String formatAllocationOption(long mebibytes) {
     return "-D" + HeapPages.MEBIBYTES_PROPERTY + "=" + mebibytes;
+  }
+
+  private static int getCoreCount(SharedSettings settings) {
+    return Objects.requireNonNullElse(
+        settings.coreCount, Runtime.getRuntime().availableProcessors());
   }
 
   private static long readMappingLimit() {
@@ -131,9 +143,7 @@ final class JvmOptions {
 
   /** Less inlining saves a third to two thirds of the compilation that slows a fresh node. */
   private static List<String> listInliningOptions(SharedSettings settings) {
-    int coreCount =
-        Objects.requireNonNullElse(settings.coreCount, Runtime.getRuntime().availableProcessors());
-    return coreCount <= SMALL_CORE_COUNT
+    return getCoreCount(settings) <= SMALL_CORE_COUNT
         ? List.of(
             "-XX:InlineSmallCode=600",
             "-XX:FreqInlineSize=120",

@@ -131,6 +131,10 @@ final class RequestBody extends InputStream {
       return 0;
     }
     int byteCount = readChunk(target, offset, length);
+    // The woken event loop would preempt this thread, and then wait for its lock.
+    if (tryUnpause()) {
+      enableReads();
+    }
     unreadByteCount -= Math.max(0, byteCount);
     if (endCheck != null && (byteCount < 0 || unreadByteCount == 0)) {
       // The event loop must not wait for the lock meanwhile.
@@ -154,10 +158,13 @@ final class RequestBody extends InputStream {
       chunkOffset = 0;
     }
     queuedByteCount -= byteCount;
-    if (queuedByteCount < queuedBytesLimit / 2) {
-      resumeReads();
-    }
     return byteCount;
+  }
+
+  private synchronized boolean tryUnpause() {
+    boolean isResumed = paused && queuedByteCount < queuedBytesLimit / 2;
+    paused &= !isResumed;
+    return isResumed;
   }
 
   private void awaitChunk() throws IOException {
@@ -186,7 +193,11 @@ final class RequestBody extends InputStream {
   private void resumeReads() {
     if (paused) {
       paused = false;
-      channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
+      enableReads();
     }
+  }
+
+  private void enableReads() {
+    channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
   }
 }

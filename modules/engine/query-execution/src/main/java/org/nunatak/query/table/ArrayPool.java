@@ -17,6 +17,9 @@ import org.nunatak.runtime.memory.NodeMemory;
 public final class ArrayPool implements MemoryReclaimer {
   private static final int HEAP_DIVISOR = 20;
 
+  /** A copy has no safepoint, so all threads of the node may wait for one step of this length. */
+  private static final int STEP_LENGTH = 1 << 16;
+
   private final Map<Integer, ArrayDeque<long[]>> arraysByLength = new HashMap<>();
   private final MemoryAccount account;
 
@@ -36,12 +39,13 @@ public final class ArrayPool implements MemoryReclaimer {
    */
   long[] copyArray(long[] prefix, int length, boolean isZeroFilled) {
     long[] array = pollArray(length);
-    if (array == null) {
-      return Arrays.copyOf(prefix, length);
+    int definedLength = array != null && isZeroFilled ? length : prefix.length;
+    array = array == null ? new long[length] : array;
+    for (int start = 0; start < prefix.length; start += STEP_LENGTH) {
+      System.arraycopy(prefix, start, array, start, Math.min(STEP_LENGTH, prefix.length - start));
     }
-    System.arraycopy(prefix, 0, array, 0, prefix.length);
-    if (isZeroFilled) {
-      Arrays.fill(array, prefix.length, length, 0);
+    for (int start = prefix.length; start < definedLength; start += STEP_LENGTH) {
+      Arrays.fill(array, start, Math.min(start + STEP_LENGTH, definedLength), 0);
     }
     return array;
   }
