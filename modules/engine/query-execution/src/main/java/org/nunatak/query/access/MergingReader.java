@@ -13,18 +13,31 @@ import org.nunatak.storage.key.KeyInterval;
 public final class MergingReader implements RowReader {
   private static final int MIN_PREFIX_COUNT = 64;
   private static final int MAX_SCANNED_ROWS_PER_PREFIX = 16;
+
+  /** A scan for one predicate skips a block in the time of a seek. */
+  private static final int MAX_SKIPPED_ROWS_PER_PREFIX = 192;
+
   private static final int SCAN_ROW_COUNT = 1024;
 
   private final StatementSource source;
   private final IndexOrder order;
   private final RowReader reader;
 
+  /**
+   * Selects the predicate of all prefixes in a merge. Null until the first, or if they have none.
+   */
+  private @Nullable RowReader selectingReader;
+
+  private final long predicate;
+
   /** Null unless the current read is a merge. */
   private @Nullable Merge merge;
 
   private @Nullable Merge reusableMerge;
 
-  public MergingReader(StatementSource source, IndexOrder order) {
+  /** {@code predicate} is the second column of all prefixes of the SPO order, or else 0. */
+  public MergingReader(StatementSource source, IndexOrder order, long predicate) {
+    this.predicate = predicate;
     this.source = source;
     this.order = order;
     this.reader = source.openReader(order);
@@ -34,7 +47,8 @@ public final class MergingReader implements RowReader {
   public boolean canMerge(Prefixes prefixes) {
     return prefixes.count() >= MIN_PREFIX_COUNT
         && source.estimateRowCount(order, getSpan(prefixes, 0))
-            <= (long) prefixes.count() * MAX_SCANNED_ROWS_PER_PREFIX;
+            <= (long) prefixes.count()
+                * (predicate == 0 ? MAX_SCANNED_ROWS_PER_PREFIX : MAX_SKIPPED_ROWS_PER_PREFIX);
   }
 
   @Override
@@ -46,11 +60,19 @@ public final class MergingReader implements RowReader {
       reusableMerge = reusableMerge == null ? new Merge() : reusableMerge;
       merge = reusableMerge;
       merge.startMerge(prefixes, firstIndex);
-      reader.seekSpan(getSpan(prefixes, firstIndex), prefixes, firstIndex);
+      getScanReader().seekSpan(getSpan(prefixes, firstIndex), prefixes, firstIndex);
     } else {
       merge = null;
       reader.seekPrefixes(prefixes, firstIndex);
     }
+  }
+
+  private RowReader getScanReader() {
+    if (predicate != 0 && selectingReader == null) {
+      selectingReader = source.openReader(order);
+      selectingReader.setFilterHint(predicate);
+    }
+    return selectingReader == null ? reader : selectingReader;
   }
 
   private static List<KeyInterval> getSpan(Prefixes prefixes, int firstIndex) {
@@ -120,7 +142,8 @@ public final class MergingReader implements RowReader {
         scanned[column] = isNeeded ? buffers[column] : null;
       }
       row = 0;
-      scannedCount = hasMoreRows ? reader.readRows(scanned, matchedRows, SCAN_ROW_COUNT) : 0;
+      scannedCount =
+          hasMoreRows ? getScanReader().readRows(scanned, matchedRows, SCAN_ROW_COUNT) : 0;
       hasMoreRows = scannedCount == SCAN_ROW_COUNT;
       return scannedCount > 0;
     }

@@ -179,10 +179,10 @@ public final class LookupStep extends Step {
     cutoff = newCutoff;
   }
 
-  private RowReader openReader(Bindings bindings, AccessPath path, boolean isDense) {
+  private RowReader openReader(Bindings bindings, AccessPath path) {
     StatementSource source = bindings.source();
     if (source.isLocal()) {
-      return isDense ? new MergingReader(source, path.order()) : source.openReader(path.order());
+      return source.openReader(path.order());
     }
     return star == null || path.order() != starOrder
         ? source.openReader(path.order())
@@ -418,9 +418,16 @@ public final class LookupStep extends Step {
                   ? bound.chooseTriplePath(isDense, demand.sortSlot())
                   : bound.choosePath(batch, isDense, demand.sortSlot());
       RowReader reader =
-          isOnOwner
-              ? new MergingReader(driver.getBindings().source(), path.order())
-              : openReader(driver.getBindings(), path, isDense);
+          isOnOwner || isDense
+              ? new MergingReader(
+                  driver.getBindings().source(),
+                  path.order(),
+                  path.order() == IndexOrder.SPO
+                          && path.prefixLength() > 1
+                          && bound.isConstant(Pattern.Quad.PREDICATE)
+                      ? bound.values[Pattern.Quad.PREDICATE]
+                      : 0)
+              : openReader(driver.getBindings(), path);
       IndexJoin join = new IndexJoin(driver, bound, path, reader, demand, writer);
       variants = new Variant(variantKey, join, variants);
       return join;

@@ -1,6 +1,5 @@
 package org.nunatak.storage.read;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.segment.Block;
@@ -23,9 +22,6 @@ final class OverlayMerger {
   private final int[] selection;
 
   private final int baseCapacity;
-
-  /** If the base selects a value, the number within its block of each decoded row. */
-  private long[] selectedBlockRows = Rows.NONE;
 
   /** The part of the block that the decoded rows are from. */
   private int firstBlockRow;
@@ -87,10 +83,9 @@ final class OverlayMerger {
   private void decodeKeys(SegmentSource base, Block block) {
     nextIndex = 0;
     if (base.hasSelection()) {
-      selectedBlockRows = LongArrays.ensureCapacity(selectedBlockRows, baseCapacity);
-      decodedCount = base.selectBlockRows(selectedBlockRows);
+      decodedCount = base.selectBlockRows();
       for (int column = 0; column < Rows.KEY_WIDTH; column++) {
-        block.gatherColumn(column, selectedBlockRows, decodedCount, keys[column], 0);
+        base.getSelection().decodeColumn(block, column, decodedCount, keys[column], 0);
       }
     } else {
       decodedCount = blockRowLimit - firstBlockRow;
@@ -105,7 +100,7 @@ final class OverlayMerger {
     if (index == decodedCount) {
       return blockRowLimit;
     }
-    return base.hasSelection() ? (int) selectedBlockRows[index] : firstBlockRow + index;
+    return base.hasSelection() ? base.getSelection().getRow(index) : firstBlockRow + index;
   }
 
   /** Fills {@link #selection} and returns its length. */

@@ -10,6 +10,7 @@ import org.nunatak.storage.row.KeyRange;
 import org.nunatak.storage.row.Rows;
 import org.nunatak.storage.row.VersionFilter;
 import org.nunatak.storage.segment.Block;
+import org.nunatak.storage.segment.RowSelection;
 import org.nunatak.storage.segment.Segment;
 import org.nunatak.storage.segment.SegmentFormat;
 import org.nunatak.storage.segment.SegmentSearch;
@@ -33,6 +34,7 @@ final class SegmentSource extends RowSource {
   private final Block block = search.block;
   private Segment segment;
   private long[] values = Rows.NONE;
+  private @Nullable RowSelection selection;
   private int firstRow;
   private int rowLimit;
 
@@ -271,29 +273,42 @@ final class SegmentSource extends RowSource {
           ? decodeColumns(columns, columnOffset, maxRowCount)
           : readRun(runCounts, columns, columnOffset, maxRowCount);
     }
-    if (values.length < BLOCK_ROW_COUNT) {
-      values = new long[BLOCK_ROW_COUNT];
-    }
-    int matchCount = selectBlockRows(values);
+    int matchCount = selectBlockRows();
     int rowCount = Math.min(matchCount, maxRowCount);
     for (int column = 0; column < columns.length && rowCount > 0; column++) {
       long[] target = columns[column];
       if (target != null && column == SELECTED_COLUMN) {
         Arrays.fill(target, columnOffset, columnOffset + rowCount, selectedValue);
       } else if (target != null) {
-        block.gatherColumn(column, values, rowCount, target, columnOffset);
+        getSelection().decodeColumn(block, column, rowCount, target, columnOffset);
       }
     }
-    nextRow += rowCount < matchCount ? (int) values[rowCount] - getBlockRow() : getBlockRowCount();
+    nextRow +=
+        rowCount < matchCount
+            ? getSelection().getRow(rowCount) - getBlockRow()
+            : getBlockRowCount();
     return rowCount;
   }
 
   /**
-   * Stores the unread rows of the loaded block that have the selected value; returns their count.
+   * Selects the unread rows of the loaded block that have the selected value; returns their count.
    */
-  int selectBlockRows(long[] blockRows) {
-    return block.selectRows(
-        SELECTED_COLUMN, selectedValue, getBlockRow(), getBlockRowCount(), blockRows);
+  int selectBlockRows() {
+    return getSelection()
+        .selectRows(
+            block,
+            SELECTED_COLUMN,
+            selectedValue,
+            getBlockRow(),
+            getBlockRow() + getBlockRowCount());
+  }
+
+  /** Returns the rows of the last {@link #selectBlockRows}. */
+  RowSelection getSelection() {
+    if (selection == null) {
+      selection = new RowSelection();
+    }
+    return selection;
   }
 
   private int readSelected(long[] @Nullable [] columns, int columnOffset, int maxRowCount) {

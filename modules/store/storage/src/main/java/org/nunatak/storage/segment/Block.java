@@ -54,18 +54,6 @@ public final class Block {
     PackedColumn.decodeValues(data, readDescriptor(column), firstRow, count, target, offset);
   }
 
-  /**
-   * Stores those of {@code count} rows that have {@code value} in {@code column}; returns their
-   * number.
-   */
-  public int selectRows(int column, long value, int firstRow, int count, long[] rows) {
-    return PackedColumn.selectRows(data, readDescriptor(column), value, firstRow, count, rows);
-  }
-
-  public void gatherColumn(int column, long[] rows, int count, long[] target, int offset) {
-    PackedColumn.gatherValues(data, readDescriptor(column), rows, count, target, offset);
-  }
-
   /** Returns whether the key of {@code row} is less than the one at {@code keys[offset]}. */
   public boolean isRowBelow(int row, long[] keys, int offset) {
     for (int column = 0; column < Rows.KEY_WIDTH; column++) {
@@ -117,6 +105,10 @@ public final class Block {
   private int findPair(int column, long majorValue, long minorValue, int from, int to) {
     return PackedColumn.findPair(
         data, readDescriptor(column), readDescriptor(column + 1), majorValue, minorValue, from, to);
+  }
+
+  byte[] getData() {
+    return data;
   }
 
   int readDescriptor(int column) {

@@ -121,6 +121,44 @@ final class EliasFanoCodes {
   }
 
   /**
+   * Writes {@code base} plus the code of each row whose bit is set in {@code rowBits}. Depositing
+   * those bits in the set bits of the vector gives the positions of their rows without a search.
+   */
+  static void unpackMarkedCodes(
+      byte[] data,
+      int offset,
+      int codeWidth,
+      long[] rowBits,
+      long base,
+      long[] target,
+      int start,
+      int end) {
+    int lowWidth = data[offset];
+    int lowBitsOffset = getLowBitsOffset(data, offset);
+    long lowMask = getMask(lowWidth);
+    long mask = getMask(codeWidth);
+    for (int i = start, word = 0, firstRow = 0; i < end; word++) {
+      long bits = readLong(data, offset + HEADER_BYTES + word * Long.BYTES);
+      long rows =
+          rowBits[firstRow >>> 6] >>> firstRow | rowBits[(firstRow >>> 6) + 1] << 1 << ~firstRow;
+      long positions = Long.expand(rows, bits);
+      long firstHigh = (long) word * Long.SIZE - firstRow;
+      for (; positions != 0 && i < end; positions &= positions - 1, rows &= rows - 1) {
+        int row = Long.numberOfTrailingZeros(rows);
+        long code = firstHigh + Long.numberOfTrailingZeros(positions) - row;
+        if (lowWidth > 0) {
+          code =
+              code << lowWidth
+                  | (PackedColumn.readBits(data, lowBitsOffset, (firstRow + row) * lowWidth)
+                      & lowMask);
+        }
+        target[i++] = base + (code & mask);
+      }
+      firstRow += Long.bitCount(bits);
+    }
+  }
+
+  /**
    * Returns the first row in [from, to) whose code is at least {@code code}, or {@code to}. The
    * codes of these rows must not descend, and {@code code} is at most 2^codeWidth.
    */

@@ -70,32 +70,13 @@ final class GroupedColumn {
     }
   }
 
-  /** Is fastest for ascending rows of one group, as a scan for one predicate selects them. */
-  static void gatherValues(
-      byte[] data, int descriptor, long[] rows, int count, long[] target, int offset) {
-    if (count == 0) {
-      return;
-    }
-    int tableOffset = descriptor >>> 16;
-    int selectors = (int) readLong(data, tableOffset);
-    int firstRow = (int) rows[0];
-    int group = (int) PackedColumn.readCode(data, selectors, firstRow);
-    boolean isContiguous =
-        PackedColumn.countCodes(data, selectors, group, firstRow, (int) rows[count - 1] + 1)
-            == count;
-    for (int i = 1; i < count && isContiguous; i++) {
-      isContiguous =
-          rows[i] > rows[i - 1] && PackedColumn.readCode(data, selectors, (int) rows[i]) == group;
-    }
-    if (isContiguous) {
-      int groupDescriptor = (int) readEntry(data, tableOffset, group);
-      int firstIndex = findIndex(data, tableOffset, group, firstRow);
-      PackedColumn.decodeValues(data, groupDescriptor, firstIndex, count, target, offset);
-      return;
-    }
-    for (int i = 0; i < count; i++) {
-      target[offset + i] = readValue(data, descriptor, (int) rows[i]);
-    }
+  /** Returns the descriptor of the column whose codes select the groups. */
+  static int getSelectorDescriptor(byte[] data, int descriptor) {
+    return (int) readLong(data, descriptor >>> 16);
+  }
+
+  static int getGroupDescriptor(byte[] data, int descriptor, int group) {
+    return (int) readEntry(data, descriptor >>> 16, group);
   }
 
   /** Returns the number of rows of {@code group} before {@code row}, from the nearer end. */

@@ -207,38 +207,20 @@ final class PackedColumn {
     return low;
   }
 
-  /**
-   * Stores those of {@code count} rows that have {@code value} in {@code rows}; returns their
-   * number.
-   */
-  static int selectRows(
-      byte[] data, int descriptor, long value, int firstRow, int count, long[] rows) {
-    int codesOffset = descriptor >>> 16;
+  /** Returns whether the column is plain, not constant, and one read contains at least one code. */
+  static boolean hasNarrowCodes(int descriptor) {
     int codeWidth = getCodeWidth(descriptor);
-    int deltaWidth = getDeltaWidth(descriptor);
-    if (isPlain(descriptor) && codeWidth > 0 && codeWidth <= MAX_UNALIGNED_WIDTH) {
-      long code = findCode(data, codesOffset, codeWidth, deltaWidth, value);
-      return code < 0 ? 0 : selectCodes(data, codesOffset, codeWidth, code, firstRow, count, rows);
-    }
-    if (codeWidth == 0 && readBase(data, codesOffset, 0) != value) {
-      return 0;
-    }
-    decodeValues(data, descriptor, firstRow, count, rows, 0);
-    int matchCount = 0;
-    for (int i = 0; i < count; i++) {
-      long difference = rows[i] ^ value;
-      rows[matchCount] = (long) firstRow + i;
-      matchCount += difference == 0 ? 1 : 0;
-    }
-    return matchCount;
+    return isPlain(descriptor) && codeWidth > 0 && codeWidth <= MAX_UNALIGNED_WIDTH;
   }
 
   /**
    * Returns the code of {@code value}, or -1. The number of bases is not stored, so the search may
    * pass the last one. It can then only find a selector that no row has.
    */
-  private static long findCode(
-      byte[] data, int codesOffset, int codeWidth, int deltaWidth, long value) {
+  static long findCode(byte[] data, int descriptor, long value) {
+    int codesOffset = descriptor >>> 16;
+    int codeWidth = getCodeWidth(descriptor);
+    int deltaWidth = getDeltaWidth(descriptor);
     int selectorLimit = Math.min(1 << (codeWidth - deltaWidth), codesOffset / Long.BYTES);
     for (int selector = 0; selector < selectorLimit; selector++) {
       long delta = value - readBase(data, codesOffset, selector);
@@ -249,56 +231,54 @@ final class PackedColumn {
     return -1;
   }
 
-  /** Compares all codes of one read with {@code code} at once, without unpacking them. */
-  private static int selectCodes(
-      byte[] data, int codesOffset, int width, long code, int firstRow, int count, long[] rows) {
+  /**
+   * Sets the bit of each row below {@code rowLimit} that has {@code code} in {@code words}, and
+   * arbitrary later bits of the last word. Compares all codes of one read at once.
+   */
+  static void markCodes(byte[] data, int descriptor, long code, int rowLimit, long[] words) {
+    int codesOffset = descriptor >>> 16;
+    int width = getCodeWidth(descriptor);
     long lowBits = LOW_BITS_BY_WIDTH[width];
     long highBits = lowBits << (width - 1);
     int codesPerRead = Long.bitCount(lowBits);
-    int endRow = firstRow + count;
-    int matchCount = 0;
-    for (int row = firstRow; row < endRow; ) {
-      int startRow = row;
+    for (int firstRow = 0; firstRow < rowLimit; firstRow += Long.SIZE) {
+      int endRow = Math.min(rowLimit, firstRow + Long.SIZE);
       long matches = 0;
-      for (; row < endRow && row - startRow + codesPerRead <= Long.SIZE; row += codesPerRead) {
+      for (int row = firstRow; row < endRow; row += codesPerRead) {
         long equalBits =
             compareCodes(readBits(data, codesOffset, row * width), code, lowBits, highBits);
-        matches |= Long.compress(equalBits, highBits) << (row - startRow);
+        matches |= Long.compress(equalBits, highBits) << row;
       }
-      for (matches &= getMask(Math.min(row, endRow) - startRow);
-          matches != 0;
-          matches &= matches - 1) {
-        rows[matchCount++] = (long) startRow + Long.numberOfTrailingZeros(matches);
-      }
+      words[firstRow >>> 6] = matches;
     }
-    return matchCount;
   }
 
-  /** Decodes {@code rows[0..count)} to {@code target[offset...]}. */
-  static void gatherValues(
-      byte[] data, int descriptor, long[] rows, int count, long[] target, int offset) {
+  /**
+   * Decodes the first {@code count} rows whose bits are set in {@code rowBits} to {@code
+   * target[offset...]}. The last word of {@code rowBits} is beyond the block.
+   */
+  static void decodeMarkedValues(
+      byte[] data, int descriptor, long[] rowBits, int count, long[] target, int offset) {
     int codesOffset = descriptor >>> 16;
     int codeWidth = getCodeWidth(descriptor);
     int deltaWidth = getDeltaWidth(descriptor);
-    long mask = getMask(codeWidth);
-    if ((descriptor & GROUPED) != 0) {
-      GroupedColumn.gatherValues(data, descriptor, rows, count, target, offset);
+    int end = offset + count;
+    if (codeWidth == 0) {
+      Arrays.fill(target, offset, end, readBase(data, codesOffset, 0));
     } else if ((descriptor & ELIAS_FANO) != 0) {
-      for (int i = 0; i < count; i++) {
-        long code = EliasFanoCodes.readElement(data, codesOffset, (int) rows[i]) & mask;
-        target[offset + i] = decodeCode(data, codesOffset, code, deltaWidth);
-      }
-    } else if (codeWidth == 0) {
-      Arrays.fill(target, offset, offset + count, readBase(data, codesOffset, 0));
-    } else if (codeWidth == deltaWidth) {
-      long base = readBase(data, codesOffset, 0);
-      for (int i = 0; i < count; i++) {
-        target[offset + i] = base + (readBits(data, codesOffset, (int) rows[i] * codeWidth) & mask);
+      boolean hasOneBase = codeWidth == deltaWidth;
+      long base = hasOneBase ? readBase(data, codesOffset, 0) : 0;
+      EliasFanoCodes.unpackMarkedCodes(
+          data, codesOffset, codeWidth, rowBits, base, target, offset, end);
+      for (int i = offset; i < end && !hasOneBase; i++) {
+        target[i] = decodeCode(data, codesOffset, target[i], deltaWidth);
       }
     } else {
-      for (int i = 0; i < count; i++) {
-        long code = readBits(data, codesOffset, (int) rows[i] * codeWidth) & mask;
-        target[offset + i] = decodeCode(data, codesOffset, code, deltaWidth);
+      for (int i = offset, word = 0; i < end; word++) {
+        for (long bits = rowBits[word]; bits != 0 && i < end; bits &= bits - 1) {
+          target[i++] =
+              readValue(data, descriptor, word * Long.SIZE + Long.numberOfTrailingZeros(bits));
+        }
       }
     }
   }

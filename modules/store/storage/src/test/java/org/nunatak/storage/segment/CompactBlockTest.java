@@ -80,26 +80,25 @@ class CompactBlockTest {
     assertThat(Arrays.copyOfRange(target, 3, 3 + count))
         .isEqualTo(Arrays.copyOfRange(expected, from, from + count));
 
-    long[] rows = new long[BLOCK_ROW_COUNT];
-    int matchCount = block.selectRows(column, expected[from], from, count, rows);
-    assertThat(Arrays.copyOf(rows, matchCount))
-        .isEqualTo(
-            IntStream.range(from, from + count)
-                .filter(row -> expected[row] == expected[from])
-                .asLongStream()
-                .toArray());
-
-    matchCount = block.selectRows(1, block.readValue(1, from), from, count, rows);
-    long[] selectedRows = Arrays.copyOf(rows, matchCount);
-    for (long[] gatheredRows :
-        List.of(
-            selectedRows,
-            Arrays.stream(selectedRows).filter(_ -> random.nextInt(8) > 0).toArray(),
-            random.longs(random.nextInt(9), 0, expected.length).toArray())) {
-      long[] gathered = new long[gatheredRows.length];
-      block.gatherColumn(column, gatheredRows, gathered.length, gathered, 0);
-      assertThat(gathered)
-          .isEqualTo(Arrays.stream(gatheredRows).map(row -> expected[(int) row]).toArray());
+    RowSelection selection = new RowSelection();
+    for (int selector : new int[] {column, 1}) {
+      long value =
+          block.readValue(selector, random.nextInt(expected.length)) + random.nextInt(8) / 7;
+      int[] expectedRows =
+          IntStream.range(from, from + count)
+              .filter(row -> block.readValue(selector, row) == value)
+              .toArray();
+      int matchCount = selection.selectRows(block, selector, value, from, from + count);
+      assertThat(IntStream.range(0, matchCount).map(selection::getRow).toArray())
+          .isEqualTo(expectedRows);
+      int decodedCount = random.nextBoolean() ? matchCount : random.nextInt(matchCount + 1);
+      long[] decoded = new long[decodedCount + 3];
+      selection.decodeColumn(block, column, decodedCount, decoded, 3);
+      assertThat(Arrays.copyOfRange(decoded, 3, decoded.length))
+          .isEqualTo(
+              Arrays.stream(expectedRows, 0, decodedCount)
+                  .mapToLong(row -> expected[row])
+                  .toArray());
     }
   }
 

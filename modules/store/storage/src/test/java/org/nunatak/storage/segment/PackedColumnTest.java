@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -35,26 +36,27 @@ class PackedColumnTest {
       int firstRow = random.nextInt(ROW_COUNT);
       int endRow = random.nextInt(firstRow, ROW_COUNT + 1);
 
-      long[] rows = new long[ROW_COUNT];
-      int count =
-          PackedColumn.selectRows(
-              data.array(), descriptor, value, firstRow, endRow - firstRow, rows);
+      long[] rowBits = new long[ROW_COUNT / Long.SIZE + 1];
+      if (PackedColumn.hasNarrowCodes(descriptor)) {
+        long code = PackedColumn.findCode(data.array(), descriptor, value);
+        if (code >= 0) {
+          PackedColumn.markCodes(data.array(), descriptor, code, endRow, rowBits);
+        }
+        assertThat(
+                BitSet.valueOf(rowBits).stream()
+                    .filter(row -> row >= firstRow && row < endRow)
+                    .asLongStream()
+                    .toArray())
+            .as("trial %d", trial)
+            .isEqualTo(
+                IntStream.range(firstRow, endRow)
+                    .filter(row -> values[row] == value)
+                    .asLongStream()
+                    .toArray());
+      }
       long[] gathered = new long[ROW_COUNT];
-      PackedColumn.gatherValues(
-          data.array(),
-          descriptor,
-          LongStream.range(0, ROW_COUNT).toArray(),
-          ROW_COUNT,
-          gathered,
-          0);
-
-      assertThat(Arrays.copyOf(rows, count))
-          .as("trial %d", trial)
-          .isEqualTo(
-              IntStream.range(firstRow, endRow)
-                  .filter(row -> values[row] == value)
-                  .asLongStream()
-                  .toArray());
+      Arrays.fill(rowBits, -1);
+      PackedColumn.decodeMarkedValues(data.array(), descriptor, rowBits, ROW_COUNT, gathered, 0);
       assertThat(gathered).as("trial %d", trial).isEqualTo(values);
     }
   }
