@@ -62,6 +62,7 @@ public final class MergeJoinStep extends Step {
     private final Batch span;
     private final Batch matches;
     private final KeyGroups groups = new KeyGroups();
+    private final OffsetIndex index = new OffsetIndex();
     private Batch input;
 
     /** The distinct keys of the input, in ascending order. */
@@ -107,6 +108,11 @@ public final class MergeJoinStep extends Step {
       if (groups.isDistinct() && !stopsAtFirstMatch) {
         return joinDistinctKeys(tableKeys, tableRows.getRowCount());
       }
+      if (!stopsAtFirstMatch
+          && Batch.isAllRows(groups.getSortedRows())
+          && OffsetIndex.acceptsKeys(tableKeys, tableRows.getRowCount())) {
+        return joinDistinctTableKeys(tableKeys, tableRows.getRowCount());
+      }
       int group = 0;
       for (int row = 0; row < tableRows.getRowCount(); row++) {
         group = findCeiling(tableKeys[row], group);
@@ -117,6 +123,18 @@ public final class MergeJoinStep extends Step {
         }
       }
       return pairs.appendPairs(input, matches);
+    }
+
+    /** Each row of the sorted input has at most one table row. */
+    private boolean joinDistinctTableKeys(long[] tableKeys, int rowCount) {
+      int start = groups.getGroupStart(findCeiling(tableKeys[0], 0));
+      int end = groups.getGroupEnd(findCeiling(tableKeys[rowCount - 1], 0));
+      inputRows = Buffers.ensureLength(inputRows, end - start);
+      matchedRows = Buffers.ensureLength(matchedRows, end - start);
+      int count =
+          index.matchRows(
+              tableKeys, rowCount, input.getColumn(keySlot), start, end, matchedRows, inputRows);
+      return writer.appendRows(input, inputRows, matches, matchedRows, count);
     }
 
     /** Each table row has at most one input row. In a star, most have the next one. */
@@ -132,6 +150,12 @@ public final class MergeJoinStep extends Step {
             input, isIdentity ? Batch.ALL_ROWS : inputRows, matches, Batch.ALL_ROWS, rowCount);
       }
       matchedRows = Buffers.ensureLength(matchedRows, rowCount);
+      if (Batch.isAllRows(rowsByGroup) && OffsetIndex.acceptsKeys(keys, groups.getGroupCount())) {
+        int matchCount =
+            index.matchRows(
+                keys, groups.getGroupCount(), tableKeys, 0, rowCount, inputRows, matchedRows);
+        return writer.appendRows(input, inputRows, matches, matchedRows, matchCount);
+      }
       int count = 0;
       for (int row = 0; row < rowCount; row++) {
         group = findCeiling(tableKeys[row], group);
@@ -149,14 +173,14 @@ public final class MergeJoinStep extends Step {
       int keyCount = groups.getGroupCount();
       if (key > keys[Math.min(hint + MAX_LINEAR_SEARCH_LENGTH, keyCount - 1)]
           || (hint > 0 && key <= keys[hint - 1])) {
-        int index = Arrays.binarySearch(keys, 0, keyCount, key);
-        return index >= 0 ? index : -index - 1;
+        int position = Arrays.binarySearch(keys, 0, keyCount, key);
+        return position >= 0 ? position : -position - 1;
       }
-      int index = hint;
-      while (keys[index] < key) {
-        index++;
+      int position = hint;
+      while (keys[position] < key) {
+        position++;
       }
-      return index;
+      return position;
     }
   }
 }

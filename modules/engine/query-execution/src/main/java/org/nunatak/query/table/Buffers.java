@@ -51,6 +51,15 @@ public final class Buffers {
     return count;
   }
 
+  /** Returns whether each of the first {@code count} IDs exceeds its predecessor. */
+  public static boolean isStrictlyAscending(long[] ids, int count) {
+    long signs = 0;
+    for (int i = 1; i < count; i++) {
+      signs |= ids[i] - ids[i - 1] - 1;
+    }
+    return signs >= 0;
+  }
+
   public static long sumValues(long[] values, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {

@@ -31,6 +31,10 @@ public final class KeyGroups {
       groupCount = 1;
       return;
     }
+    if (Buffers.isStrictlyAscending(keys[0], count)) {
+      separateRows(count);
+      return;
+    }
     if (!isSorted(keys, count)) {
       for (int column = keys.length - 1; column >= 0; column--) {
         sortByColumn(keys[column]);
