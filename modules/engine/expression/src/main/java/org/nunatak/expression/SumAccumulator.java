@@ -56,12 +56,48 @@ final class SumAccumulator implements Accumulator {
 
   @Override
   public void add(int[] groups, long[] values, int count) {
-    addRows(groups, values, null, count);
+    if (count == 0 || !tryAddInlineNumbers(groups, values, count)) {
+      addRows(groups, values, null, count);
+    }
+  }
+
+  /** Adds the values and returns true, if they are all inline integers or all inline decimals. */
+  private boolean tryAddInlineNumbers(int[] groups, long[] values, int count) {
+    long differences = 0;
+    int maxGroup = 0;
+    for (int row = 0; row < count; row++) {
+      differences |= values[row] ^ values[0];
+      maxGroup = Math.max(maxGroup, groups[row]);
+    }
+    boolean isDecimal = TermIds.getTag(values[0]) == TermIds.TAG_DECIMAL;
+    if (TermIds.getTag(differences) != 0 || !(isDecimal || InlineIntegers.isInteger(values[0]))) {
+      return false;
+    }
+    reserveGroup(maxGroup);
+    for (int row = 0; row < count; row++) {
+      int group = groups[row];
+      states[group * FIELD_COUNT + COUNT]++;
+      if (isDecimal) {
+        states[group * FIELD_COUNT + FLAGS] |= HAS_DECIMAL;
+        addExact(group, DECIMAL_SUM, InlineDecimals.getUnscaledValue(values[row]));
+      } else {
+        addExact(group, INTEGER_SUM, InlineIntegers.getValue(values[row]));
+      }
+    }
+    return true;
   }
 
   @Override
   public void addWeighted(int[] groups, long[] values, long[] weights, int count) {
-    addRows(groups, values, weights, count);
+    long weightBits = 0;
+    for (int row = 0; row < count; row++) {
+      weightBits |= weights[row];
+    }
+    if (weightBits >>> 1 == 0) {
+      add(groups, values, count);
+    } else {
+      addRows(groups, values, weights, count);
+    }
   }
 
   private void addRows(int[] groups, long[] values, long @Nullable [] weights, int count) {

@@ -116,6 +116,18 @@ public final class LongStore implements AutoCloseable {
     }
   }
 
+  /** Adds {@code increments[i]} to the value at {@code indexes[i]}, for i below {@code count}. */
+  public void addValues(int[] indexes, long[] increments, int count) {
+    long[] values = array;
+    for (int i = 0; i < count; i++) {
+      if (file == null) {
+        values[indexes[i]] += increments[i];
+      } else {
+        setValue(indexes[i], getValue(indexes[i]) + increments[i]);
+      }
+    }
+  }
+
   public long getCapacity() {
     return capacity;
   }

@@ -11,6 +11,7 @@ import org.nunatak.expression.Aggregate;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.execution.Execution;
 import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.LongStore;
 import org.nunatak.query.table.RowStore;
 import org.nunatak.query.table.Weights;
@@ -148,16 +149,12 @@ final class GroupStates implements AutoCloseable {
         : accumulator.getResults(groupCount, needsStoreIds);
   }
 
-  /** Consecutive rows of one group, as sorted input has them, cause one update. */
+  /** The rows of a single group cause one update, since each would wait for the previous one. */
   private static void countValues(LongStore target, int[] groups, long[] values, int count) {
-
-    for (int i = 0; i < count; ) {
-      int group = groups[i];
-      long increment = 0;
-      for (; i < count && groups[i] == group; i++) {
-        increment += values[i];
-      }
-      target.setValue(group, target.getValue(group) + increment);
+    if (count > 0 && Arrays.equals(groups, 0, count - 1, groups, 1, count)) {
+      target.setValue(groups[0], target.getValue(groups[0]) + Buffers.sumValues(values, count));
+    } else {
+      target.addValues(groups, values, count);
     }
   }
 

@@ -387,23 +387,18 @@ final class ThreadAggregator implements Operator {
     }
     cacheIndexes = Buffers.ensureLength(cacheIndexes, rowCount);
     missedRows = Buffers.ensureLength(missedRows, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      // Room for the whole batch would spread a few groups beyond the first cache level.
-      if (row % UNCACHED_ROW_COUNT == 0) {
-        cachedGroups.reserveRows(UNCACHED_ROW_COUNT);
-      }
-      cacheIndexes[row] = cachedGroups.insertRow(keys, row, hashes[row]);
-    }
-    int missCount =
-        RowTable.selectNewRows(cacheIndexes, rowCount, cachedGroupNumbers.size(), missedRows);
-    if (missCount > 0) {
+    for (int start = 0; start < rowCount; start += UNCACHED_ROW_COUNT) {
+// Room for the whole batch would spread a few groups beyond the first cache level.
+cachedGroups.insertRows(keys, hashes, Batch.ALL_ROWS, start, Math.min(rowCount, start + UNCACHED_ROW_COUNT), cacheIndexes);
+}
+int missCount = cachedGroups.getRowCount() == cachedGroupNumbers.size() ? 0 :
+RowTable.selectNewRows(cacheIndexes, rowCount, cachedGroupNumbers.size(), missedRows); if (missCount > 0) {
       shared.assignCommonGroups(keys, hashes, missedRows, missCount, groups);
     }
     for (int i = 0; i < missCount; i++) {
       cachedGroupNumbers.add(groups[missedRows[i]]);
     }
-    for (int row = 0; row < rowCount; row++) {
-      groups[row] = cachedGroupNumbers.getInt(cacheIndexes[row]);
+    int[] numbers = cachedGroupNumbers.elements(); for (int row = 0; row < rowCount; row++) { groups[row] = numbers[cacheIndexes[row]];
     }
   }
 
