@@ -3,6 +3,7 @@ package org.nunatak.expression;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,34 +24,53 @@ final class AsciiAutomaton {
   private static final int MAX_STATE_COUNT = 500;
   private static final char ACCEPTING_STATE = Character.MAX_VALUE;
 
+  /** No match is possible any more. */
+  private static final char REJECTING_STATE = ACCEPTING_STATE - 1;
+
   /** A state is the offset of its row, which has the next state for each character. */
   private final char[] transitions;
 
+  /** The numbers of the states in which the text may end, if the pattern is anchored there. */
+  private final BitSet finalStates = new BitSet();
+
+  private final boolean isAnchoredAtStart;
+  private final boolean isAnchoredAtEnd;
   private final Outcome acceptedOutcome;
 
-  private AsciiAutomaton(char[] transitions, Outcome acceptedOutcome) {
-    this.transitions = transitions;
-    this.acceptedOutcome = acceptedOutcome;
+  private AsciiAutomaton(List<RegexToken> tokens, PositionAutomaton positions) {
+    boolean isSequence = !hasOuterAlternatives(tokens);
+    isAnchoredAtStart =
+        isSequence
+            && isAssertion(tokens.getFirst(), "^")
+            && tokens.get(1).kind() != RegexToken.Kind.QUANTIFIER;
+    isAnchoredAtEnd = isSequence && isAssertion(tokens.getLast(), "\\z");
+    acceptedOutcome =
+        tokens
+                .subList(isAnchoredAtStart ? 1 : 0, tokens.size() - (isAnchoredAtEnd ? 1 : 0))
+                .stream()
+                .anyMatch(AsciiAutomaton::isApproximated)
+            ? Outcome.UNDECIDED
+            : Outcome.MATCH;
+    transitions = createTransitions(positions);
   }
 
   /** Returns null if no small automaton can rule out a match. */
   static @Nullable AsciiAutomaton compileTokens(List<RegexToken> tokens) {
     PositionAutomaton positions = PositionAutomaton.parseTokens(tokens);
-    char[] transitions =
-        positions == null || positions.getRoot().matchesEmpty()
-            ? null
-            : createTransitions(positions);
-    return transitions == null
-        ? null
-        : new AsciiAutomaton(
-            transitions,
-            tokens.stream().anyMatch(AsciiAutomaton::isApproximated)
-                ? Outcome.UNDECIDED
-                : Outcome.MATCH);
+    if (positions == null || positions.getRoot().matchesEmpty()) {
+      return null;
+    }
+    AsciiAutomaton automaton = new AsciiAutomaton(tokens, positions);
+    return automaton.transitions.length == 0 ? null : automaton;
   }
 
   int getTableBytes() {
     return transitions.length * Character.BYTES;
+  }
+
+  /** Returns whether a search usually ends after a few characters. */
+  boolean isAnchoredAtStart() {
+    return isAnchoredAtStart;
   }
 
   Outcome searchText(Text text) {
@@ -61,11 +81,29 @@ final class AsciiAutomaton {
         return Outcome.UNDECIDED;
       }
       state = transitions[state + data[index]];
-      if (state == ACCEPTING_STATE) {
-        return acceptedOutcome;
+      if (state >= REJECTING_STATE) {
+        return state == ACCEPTING_STATE ? acceptedOutcome : Outcome.NO_MATCH;
       }
     }
-    return Outcome.NO_MATCH;
+    return finalStates.get(state / CHARACTER_COUNT) ? acceptedOutcome : Outcome.NO_MATCH;
+  }
+
+  private static boolean isAssertion(RegexToken token, String text) {
+    return token.kind() == RegexToken.Kind.ASSERTION && token.text().equals(text);
+  }
+
+  private static boolean hasOuterAlternatives(List<RegexToken> tokens) {
+    int depth = 0;
+    for (RegexToken token : tokens) {
+      if (token.kind() == RegexToken.Kind.ALTERNATIVE && depth == 0) {
+        return true;
+      }
+      depth +=
+          token.kind() == RegexToken.Kind.GROUP_START
+              ? 1
+              : token.kind() == RegexToken.Kind.GROUP_END ? -1 : 0;
+    }
+    return false;
   }
 
   /** Assertions and possessive quantifiers can reject text that the automaton accepts. */
@@ -74,8 +112,11 @@ final class AsciiAutomaton {
         || (token.kind() == RegexToken.Kind.QUANTIFIER && token.text().lastIndexOf('+') > 0);
   }
 
-  /** The subset construction, in which a new match can start at every character. */
-  private static char @Nullable [] createTransitions(PositionAutomaton automaton) {
+  /**
+   * The subset construction, in which a match can start at every character unless it is anchored.
+   * Returns no transitions if there are too many states.
+   */
+  private char[] createTransitions(PositionAutomaton automaton) {
     long[] positionsByCharacter = classifyCharacters(automaton.getCharacterPatterns());
     PositionAutomaton.Fragment root = automaton.getRoot();
     LongArrayList subsets = LongArrayList.of(0);
@@ -83,11 +124,14 @@ final class AsciiAutomaton {
     indexesBySubset.put(0, 0);
     CharArrayList transitions = new CharArrayList();
     for (int index = 0; index < subsets.size(); index++) {
-      long candidates = root.first() | automaton.findSuccessors(subsets.getLong(index));
+      finalStates.set(index, (subsets.getLong(index) & root.last()) != 0);
+      long candidates =
+          (isAnchoredAtStart && index > 0 ? 0 : root.first())
+              | automaton.findSuccessors(subsets.getLong(index));
       for (long positions : positionsByCharacter) {
         long subset = candidates & positions;
-        if ((subset & root.last()) != 0) {
-          transitions.add(ACCEPTING_STATE);
+        if (subset == 0 ? isAnchoredAtStart : !isAnchoredAtEnd && (subset & root.last()) != 0) {
+          transitions.add(subset == 0 ? REJECTING_STATE : ACCEPTING_STATE);
           continue;
         }
         if (!indexesBySubset.containsKey(subset)) {
@@ -97,7 +141,7 @@ final class AsciiAutomaton {
         transitions.add((char) (indexesBySubset.get(subset) * CHARACTER_COUNT));
       }
       if (subsets.size() > MAX_STATE_COUNT) {
-        return null;
+        return new char[0];
       }
     }
     return transitions.toCharArray();

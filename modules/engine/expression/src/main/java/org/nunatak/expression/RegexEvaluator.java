@@ -1,12 +1,17 @@
 package org.nunatak.expression;
 
+import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.term.TermIds;
 import org.nunatak.term.TermKind;
 
 /** Evaluates REGEX and REPLACE, and recompiles the pattern only when it changes. */
 final class RegexEvaluator implements Evaluator {
+  /** Matching a longer pattern counts toward the checks of the deadline. */
+  private static final int MAX_UNCOUNTED_PATTERN_BYTES = 256;
+
   private static final Text NO_FLAGS = new Text();
 
   private final EvaluationFrame frame;
@@ -22,6 +27,12 @@ final class RegexEvaluator implements Evaluator {
   private @Nullable RegularExpression compiled;
   private boolean isCompiled;
 
+  /** The arguments that determine {@link #compiled}. */
+  private final List<Evaluator> patternArguments;
+
+  /** Whether {@link #compiled} applies to all further rows of the batch. */
+  private boolean isCurrentInBatch;
+
   /** The arguments are input, pattern, the replacement if {@code replaces}, and optional flags. */
   RegexEvaluator(EvaluationFrame frame, List<Evaluator> arguments, boolean replaces) {
     this.frame = frame;
@@ -34,12 +45,15 @@ final class RegexEvaluator implements Evaluator {
     pattern = parsedOperands.getFirst();
     replacement = replaces ? parsedOperands.get(1) : null;
     flags = arguments.size() > (replaces ? 3 : 2) ? parsedOperands.getLast() : null;
+    patternArguments =
+        flags == null ? List.of(arguments.get(1)) : List.of(arguments.get(1), arguments.getLast());
     resultReservation = new StringReservation(frame, StringReservation.CONVERSION_COPY_COUNT);
     frame.addSizeEstimate(() ->
         compiledPattern.getLength()
             + compiledFlags.getLength()
             + (compiled == null ? 0 : compiled.estimateRetainedBytes()));
     frame.addResetAction(() -> {
+      isCurrentInBatch = false;
       if (compiled != null) {
         compiled.releaseInput();
       }
@@ -71,6 +85,9 @@ final class RegexEvaluator implements Evaluator {
   }
 
   private @Nullable RegularExpression getRegularExpression() {
+    if (isCurrentInBatch) {
+      return compiled;
+    }
     Text patternText = evaluateString(pattern);
     Text flagsText = flags == null ? NO_FLAGS : evaluateString(flags);
     if (patternText == null || flagsText == null) {
@@ -87,7 +104,16 @@ final class RegexEvaluator implements Evaluator {
       copyText(patternText, compiledPattern);
       copyText(flagsText, compiledFlags);
     }
+    isCurrentInBatch =
+        Iterables.all(patternArguments, RegexEvaluator::isConstantInBatch)
+            && patternText.getLength() <= MAX_UNCOUNTED_PATTERN_BYTES;
     return compiled;
+  }
+
+  private static boolean isConstantInBatch(Evaluator evaluator) {
+    return evaluator instanceof ConstantEvaluator
+        || (evaluator instanceof ColumnEvaluator column
+            && column.findConstantId() != TermIds.UNBOUND);
   }
 
   private static @Nullable Text evaluateString(Evaluator evaluator) {

@@ -3,7 +3,8 @@ package org.nunatak.expression;
 /**
  * One element of the structure of a regular expression.
  *
- * @param text a character's pattern in the syntax of {@code java.util.regex}, or a quantifier
+ * @param text a character's pattern or an assertion in the syntax of {@code java.util.regex}, or a
+ *     quantifier
  */
 record RegexToken(Kind kind, String text) {
   enum Kind {

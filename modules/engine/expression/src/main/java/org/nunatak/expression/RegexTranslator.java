@@ -252,7 +252,7 @@ final class RegexTranslator {
 
   /** Appends an atom that can match without reading text. */
   private void appendAssertion(String assertion) {
-    addToken(Kind.ASSERTION, "");
+    addToken(Kind.ASSERTION, assertion);
     appendAtom(isBeforeQuantifier() ? "(?:" + assertion + PROBE + ")" : assertion);
   }
 

@@ -79,6 +79,7 @@ final class RegularExpression {
 
   boolean findMatch(Text text, Deadline deadline) {
     if (requiredText.getLength() > 0
+        && (automaton == null || !automaton.isAnchoredAtStart())
         && (!ignoresCase || lowerCaseText.setConvertedCase(text, false))) {
       Text searched = ignoresCase ? lowerCaseText : text;
       if (translation.form() == RegexTranslation.Form.PREFIX) {

@@ -82,7 +82,12 @@ final class Text {
 
   int countCodePoints() {
     int count = 0;
-    for (int index = start; index < end; index++) {
+    int index = start;
+    for (; index + Long.BYTES <= end; index += Long.BYTES) {
+      long word = Words.readWord(data, index);
+      count += Long.BYTES - Long.bitCount(word & ~(word << 1) & Words.HIGH_BITS);
+    }
+    for (; index < end; index++) {
       count += (data[index] & 0xC0) != 0x80 ? 1 : 0;
     }
     return count;

@@ -51,8 +51,11 @@ class AsciiAutomatonTest {
   @Test
   void neverContradictsTheBacktrackingMatcher() {
     Multiset<Outcome> outcomes = HashMultiset.create();
-    for (int patternIndex = 0; patternIndex < 5000; patternIndex++) {
-      String pattern = generatePattern(2);
+    for (int patternIndex = 0; patternIndex < 10_000; patternIndex++) {
+      String pattern =
+          (patternIndex % 3 == 0 ? "^" : "")
+              + generatePattern(2)
+              + (patternIndex % 4 == 0 ? "$" : "");
       String flags = chooseItem(List.of("", "", "i", "s", "m", "q"));
       RegexTranslation translation;
       try {
@@ -79,6 +82,17 @@ class AsciiAutomatonTest {
   @CsvSource({"63, NO_MATCH", "64, MATCH"})
   void usesAllPositions(int textLength, Outcome expected) {
     assertThat(searchText(compilePattern("a{64}"), "a".repeat(textLength))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cell kinase, MATCH",
+    "cell kinases, NO_MATCH",
+    "a cell kinase, NO_MATCH",
+    "xé, NO_MATCH"
+  })
+  void decidesPatternsWithAnchors(String text, Outcome expected) {
+    assertThat(searchText(compilePattern("^cell .*(ase|tion)$"), text)).isEqualTo(expected);
   }
 
   @ParameterizedTest
