@@ -238,11 +238,17 @@ public final class HashJoinStep extends Step {
     return 0;
   }
 
-  /** Only the estimate of a plain scan is reliable enough to allocate much for. */
-  private int getExpectedRowCount(QueryMemory memory) {
+  /**
+   * Only the estimate of a plain scan is reliable enough to allocate much for, unless it is
+   * divided.
+   */
+  private int getExpectedRowCount(Execution execution) {
+    QueryMemory memory = execution.getMemory();
     List<Step> steps = pipeline.steps();
     long rowLimit =
-        steps.size() == 1 && steps.getFirst() instanceof LookupStep
+        steps.size() == 1
+                && steps.getFirst() instanceof LookupStep scan
+                && !execution.getPlanPart().scanKeys().containsKey(scan)
             ? MAX_PREALLOCATED_ROW_COUNT
             : Math.min(
                     MAX_PREALLOCATED_ROW_COUNT,
@@ -265,7 +271,7 @@ public final class HashJoinStep extends Step {
                     MAX_PREALLOCATED_ROW_COUNT,
                     pipeline
                         .findRowCount(execution)
-                        .orElseGet(() -> getExpectedRowCount(execution.getMemory()))));
+                        .orElseGet(() -> getExpectedRowCount(execution))));
     SerialOperator terminal = table::addRows;
     PipelineRun.runPipeline(
         pipeline, execution.createUnitBatch(), worker, Long.MAX_VALUE, _ -> terminal);
