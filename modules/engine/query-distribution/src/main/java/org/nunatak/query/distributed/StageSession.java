@@ -115,7 +115,7 @@ final class StageSession implements SessionTable.Session {
       releaseSharedStages(request.finishedStages()::contains);
       releaseOutputs(taskId -> request.releasedStages().contains(taskId.stageId()));
       if (request.stageIndex() == TaskRequest.RELAY_STAGE_INDEX) {
-        return publishOutcome(request, task, task.relayBlocks(memory), query);
+        return publishOutcome(request, task, task.relayBlocks(query, memory), query);
       }
       StagedPlan plan = planFactory.apply(request.context().plan(), deadline);
       SharedStage shared = acquireSharedStage(request, plan);

@@ -1,5 +1,7 @@
 package org.nunatak.query.distributed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.util.HashMap;
@@ -55,6 +57,7 @@ final class StageTask {
   private final LongAdder inputWaitNanos = new LongAdder();
   private final long startNanos = System.nanoTime();
   private long setupNanos;
+  private volatile @Nullable RunningQuery runningQuery;
   private long spillBytes;
 
   /** Completes when the rows are no longer needed. */
@@ -89,7 +92,8 @@ final class StageTask {
   }
 
   /** Copies the blocks of the only input. */
-  Outcome relayBlocks(QueryMemory memory) {
+  Outcome relayBlocks(RunningQuery query, QueryMemory memory) {
+    runningQuery = query;
     BlockBuffer buffer = new BlockBuffer(outputMemory);
     PageFetcher pages = createOwnFetcher(request.inputs().getFirst(), memory);
     try {
@@ -104,6 +108,7 @@ final class StageTask {
   }
 
   Outcome runStage(StagedPlan plan, SharedStage shared, RunningQuery query, QueryMemory memory) {
+    runningQuery = query;
     Execution tableExecution = shared.createExecution(plan, query, request.context().isProfiled());
     Stage stage = shared.getStage();
 
@@ -175,7 +180,8 @@ final class StageTask {
           } else {
             PageFetcher pages = createOwnFetcher(input, execution.getMemory());
             pages.requestPages();
-            Routing routing = isSource ? request.inputRouting() : Routing.fromPartitions(0);
+            Routing routing =
+                isSource && stage.hasLookups() ? request.inputRouting() : Routing.fromPartitions(0);
             exchange.setInput(
                 execution,
                 () -> new StageInput(pages, input.rowCount(), routing, request.keyShare()));
@@ -196,7 +202,10 @@ final class StageTask {
         memory.getResidentAccount(),
         input,
         PageFetcher.choosePageWordCount(gateway),
-        deadline::checkActive,
+        () -> {
+          deadline.checkActive();
+          requireNonNull(runningQuery).markWaiting();
+        },
         inputWaitNanos);
   }
 

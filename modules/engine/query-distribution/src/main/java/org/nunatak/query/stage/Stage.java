@@ -11,6 +11,7 @@ import org.nunatak.query.access.AccessPath;
 import org.nunatak.query.exchange.Exchange;
 import org.nunatak.query.exchange.ExchangeStep;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.operator.ClosureStep;
 import org.nunatak.query.operator.DecodedColumn;
 import org.nunatak.query.operator.FilterStep;
 import org.nunatak.query.operator.HashJoinStep;
@@ -102,6 +103,13 @@ public record Stage(
     return output.getProducer().steps().stream()
         .flatMap(step -> Steps.streamSteps(step, replacements))
         .toList();
+  }
+
+  /** Returns whether the stage looks up keys, which is faster if its input is sorted. */
+  public boolean hasLookups() {
+    return listSteps().stream()
+        .anyMatch(step ->
+            step instanceof ClosureStep || (step instanceof LookupStep lookup && lookup.hasKeys()));
   }
 
   /** Returns whether the threads of the stage are expected to wait for other nodes. */

@@ -29,8 +29,7 @@ import org.nunatak.runtime.admission.UserUsage;
  *
  * <p>Every query starts as a short one, and only a heavy plan waits for its {@link StartPermits}. A
  * query that processes many rows becomes long: it yields after each slice, and runs within its
- * user's {@link CoreShare}. Users with long queries get equal parts of a budget of cores, which
- * shrinks while short queries arrive.
+ * user's {@link CoreShare}. Users with long queries get equal parts of the cores.
  */
 public final class QueryScheduler implements AutoCloseable {
   private static final int MAX_QUERY_COUNT = 4096;
@@ -41,9 +40,6 @@ public final class QueryScheduler implements AutoCloseable {
 
   /** A long query that has been blocked for this time, as by its client, uses no core. */
   private static final long INACTIVITY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  /** The share of the machine that long queries keep, over all nodes on it. */
-  private static final double GUARANTEED_CORE_FRACTION = 0.5;
 
   /**
    * So many long queries may fill one core in any case, because their threads give way to requests.
@@ -256,7 +252,8 @@ public final class QueryScheduler implements AutoCloseable {
           share,
           (int)
               share.queries.stream()
-                  .filter(query -> now - query.getLastActiveNanos() < INACTIVITY_NANOS)
+                  .filter(query ->
+                      !query.isWaiting() && now - query.getLastActiveNanos() < INACTIVITY_NANOS)
                   .count());
     }
     long userCount = Math.max(1, activeCounts.values().stream().filter(count -> count > 0).count());
@@ -264,13 +261,14 @@ public final class QueryScheduler implements AutoCloseable {
     double shortQueryLoad = overloadController.getRequestLoad();
     int nodeCount = colocatedNodeCount.getAsInt();
     sharingNodeCount = Math.clamp(nodeCount, 1, MAX_CORE_OVERSUBSCRIPTION);
-    double guaranteedFraction = GUARANTEED_CORE_FRACTION / sharingNodeCount;
+
     // Between nodes on one machine there is no network latency to hide.
     remoteThreadShare =
         REMOTE_THREAD_COUNT
             * Math.max(MIN_REMOTE_THREAD_FRACTION, 1 - shortQueryLoad)
             / ((double) Math.max(1, nodeCount) * userCount);
-    double coreFraction = 1 - (1 - guaranteedFraction) * shortQueryLoad;
+    // The threads of long queries give way to requests, so they leave cores only to other nodes.
+    double coreFraction = 1 - (1 - 1.0 / sharingNodeCount) * shortQueryLoad;
     int queryCount = activeCounts.values().stream().mapToInt(count -> count).sum();
     double minCoreCount = Math.min(1, MAX_QUERIES_ON_FULL_CORE / (double) Math.max(1, queryCount));
     coreShare = Math.max(minCoreCount, coreCount * coreFraction) / userCount;

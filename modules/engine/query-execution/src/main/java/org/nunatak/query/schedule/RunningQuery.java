@@ -46,6 +46,7 @@ public final class RunningQuery implements AutoCloseable {
   private volatile @Nullable CoreShare coreShare;
 
   private volatile long lastActiveNanos;
+  private volatile boolean isWaiting;
   private volatile boolean isRemote;
   private volatile boolean hasStartPermit;
 
@@ -106,6 +107,15 @@ public final class RunningQuery implements AutoCloseable {
     isRemote = true;
   }
 
+  /** Leaves the query's part of the cores to others, until one of its threads ends a slice. */
+  public void markWaiting() {
+    isWaiting = true;
+  }
+
+  boolean isWaiting() {
+    return isWaiting;
+  }
+
   /** Counts the query as long from now on, however few rows this node processes for it. */
   public void markLong() {
     if (!isLong()) {
@@ -164,6 +174,7 @@ public final class RunningQuery implements AutoCloseable {
       return now;
     }
     lastActiveNanos = now;
+    isWaiting = false;
     markLong();
     scheduler.rebalanceIfDue(now);
     long sliceCpuNanos = measureCpuNanos(now - sliceStartNanos);
