@@ -45,6 +45,14 @@ final class StageTasks {
    */
   private static final int PIECES_PER_REPEAT = 6;
 
+  /**
+   * A task that takes this multiple of the longest finished one, and {@link #MIN_STALLED_NANOS}, is
+   * repeated however many others are. Its node may answer pings and yet never finish it.
+   */
+  private static final double STALLED_FACTOR = 8;
+
+  private static final long MIN_STALLED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** A few round trips, which is what a further node costs. */
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -245,6 +253,11 @@ final class StageTasks {
 
   /** Only pieces on the same nodes have similar sizes, and most others may be empty. */
   private boolean isLate(PieceState state, long runningNanos) {
+    if (!times.sortedNanos.isEmpty()
+        && runningNanos
+            > STALLED_FACTOR * times.getMaxNanos() * state.piece.size() + MIN_STALLED_NANOS) {
+      return true;
+    }
     if (forcesRepeats
         || 2 * openPieceCount > pieces.size()
         || repeatCount * PIECES_PER_REPEAT >= pieces.size()) {

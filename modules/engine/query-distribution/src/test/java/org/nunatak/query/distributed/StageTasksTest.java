@@ -82,7 +82,7 @@ class StageTasksTest {
     StageTasks tasks = createStage(8, 255, replicas);
     finishFirstTasks(tasks, finishedCount);
 
-    assertThat(tasks.createTasks(9000 * MILLISECOND)).isEmpty();
+    assertThat(tasks.createTasks(2700 * MILLISECOND)).isEmpty();
   }
 
   @Test
@@ -90,9 +90,23 @@ class StageTasksTest {
     StageTasks tasks = createStage(12, 0xFFF, 0xFFF);
     finishFirstTasks(tasks, 7);
 
-    assertThat(tasks.createTasks(9000 * MILLISECOND))
+    assertThat(tasks.createTasks(2700 * MILLISECOND))
         .extracting(Task::pieceIndex)
         .containsExactly(7, 8);
+  }
+
+  @Test
+  void oneNodeFinishesThePiecesOfAllStalledOnes() {
+    StageTasks tasks = createStage(6, 0b111, 0b111);
+    tasks.createTasks(0).stream()
+        .filter(task -> task.node() == 0)
+        .forEach(task -> finishTask(tasks, task, 100));
+    for (long millis = 2900; millis < 3300; millis += 100) {
+      Task repeat = Iterables.getOnlyElement(tasks.createTasks(millis * MILLISECOND));
+      assertThat(repeat.node()).isZero();
+      finishTask(tasks, repeat, millis + 100);
+    }
+    assertThat(tasks.isFinished()).isTrue();
   }
 
   @Test
