@@ -22,13 +22,21 @@ final class BlockSorter {
     if (rowCount < ColumnCodec.MIN_ORDERED_COUNT || hasOrderedColumn(columns, rowCount)) {
       return;
     }
-    computePositions(columns[keyColumn], rowCount);
+    ColumnCodec.Frame frame = ColumnCodec.Frame.fromValues(columns[keyColumn], rowCount);
+    int highBits = frame.countHighBits(rowCount);
+    positions = Buffers.ensureLength(positions, rowCount);
+    starts = Buffers.ensureLength(starts, 1 << highBits);
+    computePositions(columns[keyColumn], rowCount, frame, highBits, starts, positions);
     scratch = Buffers.ensureLength(scratch, rowCount);
     for (long[] column : columns) {
       System.arraycopy(column, 0, scratch, 0, rowCount);
-      for (int row = 0; row < rowCount; row++) {
-        column[positions[row]] = scratch[row];
-      }
+      scatterValues(scratch, positions, rowCount, column);
+    }
+  }
+
+  static void scatterValues(long[] source, int[] positions, int rowCount, long[] target) {
+    for (int row = 0; row < rowCount; row++) {
+      target[positions[row]] = source[row];
     }
   }
 
@@ -39,12 +47,18 @@ final class BlockSorter {
                 && ColumnCodec.isAscending(values, rowCount, 0));
   }
 
-  private void computePositions(long[] keys, int rowCount) {
-    ColumnCodec.Frame frame = ColumnCodec.Frame.fromValues(keys, rowCount);
-    int highBits = frame.countHighBits(rowCount);
+  /**
+   * Stores the position of each row in the order of the {@code highBits} of its key, and leaves the
+   * end of the rows with each high part in {@code starts}.
+   */
+  static void computePositions(
+      long[] keys,
+      int rowCount,
+      ColumnCodec.Frame frame,
+      int highBits,
+      int[] starts,
+      int[] positions) {
     int lowBits = frame.bits() - highBits;
-    positions = Buffers.ensureLength(positions, rowCount);
-    starts = Buffers.ensureLength(starts, 1 << highBits);
     Arrays.fill(starts, 0, 1 << highBits, 0);
     for (int row = 0; row < rowCount; row++) {
       positions[row] = (int) (frame.encodeValue(keys[row]) >>> lowBits);

@@ -6,8 +6,8 @@ import java.util.Arrays;
  * Packs the non-negative values of one column of a block.
  *
  * <pre>
- * column  base; gathered bits; value count (32 bits), high bits (16), low bits (16);
- *         run starts, if there are fewer values than rows; low parts; high parts, if they have bits
+ * column  base; gathered bits; value count (32 bits), dictionary size (8), high bits (8), low bits (16);
+ *         {@link ColumnDictionary}; run starts, if there are fewer values than rows; low parts; high parts, if they have bits
  * </pre>
  *
  * A run of equal values is stored once, and a bitmap marks the rows that start one. If the high
@@ -17,6 +17,7 @@ import java.util.Arrays;
 final class ColumnCodec {
   private static final int HEADER_WORD_COUNT = 3;
   private static final int MIN_SAVED_BITS = 4;
+  private static final int DICTIONARY_SHIFT = 24;
 
   /** With fewer values, unary high parts save less than their own words. */
   static final int MIN_ORDERED_COUNT = 32;
@@ -36,6 +37,10 @@ final class ColumnCodec {
         max = Math.max(max, values[row]);
         varyingBits |= values[row] ^ values[0];
       }
+      return fromBounds(min, max, varyingBits);
+    }
+
+    static Frame fromBounds(long min, long max, long varyingBits) {
       int bits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
       return Long.bitCount(varyingBits) + MIN_SAVED_BITS <= bits
           ? new Frame(min & ~varyingBits, varyingBits, Long.bitCount(varyingBits))
@@ -67,7 +72,16 @@ final class ColumnCodec {
     Frame frame = Frame.fromValues(values, rowCount);
     int position = start + HEADER_WORD_COUNT;
     int count = rowCount;
-    if (countRepeats(values, rowCount) * frame.bits > 2 * rowCount + Long.SIZE) {
+    int repeatCount = countRepeats(values, rowCount);
+    int dictionarySize =
+        frame.bits < MIN_SAVED_BITS || 8 * repeatCount > 7 * rowCount
+            ? 0
+            : ColumnDictionary.tryEncode(values, rowCount, frame.bits, words, position);
+    if (dictionarySize > 0) {
+      frame = new Frame(0, 0, Integer.SIZE - Integer.numberOfLeadingZeros(dictionarySize - 1));
+      position += dictionarySize;
+    }
+    if (repeatCount * frame.bits > 2 * rowCount + Long.SIZE) {
       count = collapseRuns(values, rowCount, words, position);
       position += Math.ceilDiv(rowCount, Long.SIZE);
     }
@@ -81,7 +95,11 @@ final class ColumnCodec {
     int lowBits = frame.bits - highBits;
     words[start] = frame.base;
     words[start + 1] = frame.gatheredBits;
-    words[start + 2] = (long) count << Integer.SIZE | (long) highBits << Character.SIZE | lowBits;
+    words[start + 2] =
+        (long) count << Integer.SIZE
+            | (long) dictionarySize << DICTIONARY_SHIFT
+            | (long) highBits << Character.SIZE
+            | lowBits;
     position = packLowParts(values, count, lowBits, words, position);
     return highBits == 0 ? position : packHighParts(values, count, lowBits, words, position);
   }
@@ -94,16 +112,22 @@ final class ColumnCodec {
     long base = words[start];
     long gatheredBits = words[start + 1];
     int count = (int) (words[start + 2] >>> Integer.SIZE);
-    int highBits = (char) (words[start + 2] >>> Character.SIZE);
+    int dictionarySize = (int) words[start + 2] >>> DICTIONARY_SHIFT;
+    int highBits = (int) words[start + 2] >>> Character.SIZE & 0xff;
     int lowBits = (char) words[start + 2];
-    int runStarts = start + HEADER_WORD_COUNT;
+    int runStarts = start + HEADER_WORD_COUNT + dictionarySize;
     int position = runStarts + (count < rowCount ? Math.ceilDiv(rowCount, Long.SIZE) : 0);
     position = unpackLowParts(words, position, lowBits, values, firstRow, count);
     if (highBits > 0) {
       position = unpackHighParts(words, position, lowBits, values, firstRow, count);
     }
-    for (int i = firstRow; i < firstRow + count; i++) {
-      values[i] = base + (gatheredBits == 0 ? values[i] : Long.expand(values[i], gatheredBits));
+    if (dictionarySize > 0) {
+      ColumnDictionary.decodeIndexes(
+          words, start + HEADER_WORD_COUNT, values, firstRow, firstRow + count);
+    } else {
+      for (int i = firstRow; i < firstRow + count; i++) {
+        values[i] = base + (gatheredBits == 0 ? values[i] : Long.expand(values[i], gatheredBits));
+      }
     }
     for (int row = rowCount - 1, run = count - 1; run < row; row--) {
       values[firstRow + row] = values[firstRow + run];

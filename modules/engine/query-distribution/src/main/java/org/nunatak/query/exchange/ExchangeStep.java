@@ -1,7 +1,9 @@
 package org.nunatak.query.exchange;
 
 import com.google.common.primitives.Ints;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.nunatak.query.execution.Demand;
@@ -9,17 +11,27 @@ import org.nunatak.query.execution.Execution;
 import org.nunatak.query.execution.Operator;
 import org.nunatak.query.execution.Pipeline;
 import org.nunatak.query.execution.PipelineDriver;
+import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Step;
+import org.nunatak.query.execution.Worker;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.QueryMemory;
 import org.nunatak.query.table.SlotSet;
 
 /**
  * Starts a pipeline with the rows that an earlier stage sent to this node. Rows for lookups are
- * sorted in long runs, so that each batch reads a narrow part of the index.
+ * sorted, so that each batch reads a narrow part of the index.
  */
 public final class ExchangeStep extends Step {
-  private static final int MAX_RUN_ROW_COUNT = 1 << 18;
+  /** The rows that a thread sorts at once, which fit its cache. */
+  private static final int MAX_RUN_ROW_COUNT = 1 << 15;
+
+  /** The rows that wait for their lookups take at most this part of the task's memory. */
+  private static final int SORT_MEMORY_DIVISOR = 4;
+
+  private static final int RANGES_PER_THREAD = 4;
+
   private static final int SORT_ARRAY_COUNT = 2;
 
   /** A batch of this size ends with its chunk, because the next chunk is on another replica. */
@@ -138,65 +150,135 @@ public final class ExchangeStep extends Step {
 
     @Override
     public boolean pushBatch(Batch unit) {
-      int threadCount =
-          Math.clamp(
-              input.getRowCount() / Batch.MAX_ROW_COUNT,
-              1,
-              Math.min(driver.getParallelism(), Runtime.getRuntime().availableProcessors()));
-      long threadRowCount = Math.ceilDiv(input.getRowCount(), threadCount);
-      int runRowCount =
-          (int) Math.ceilDiv(threadRowCount, Math.ceilDiv(threadRowCount + 1, MAX_RUN_ROW_COUNT));
-      for (int i = 0; i < threadCount; i++) {
-        driver.deferWork(entryIndex, Receiver.class, receiver -> receiver.pushRuns(runRowCount));
+      if (input.getRouting().chunkBits() > 0) {
+        deferRanges();
+      } else {
+        for (int i = countThreads(); i > 0; i--) {
+          driver.deferWork(entryIndex, Receiver.class, Receiver::pushUnsortedRuns);
+        }
       }
       return true;
     }
 
-    private boolean pushRuns(int preferredRowCount) {
-      boolean isSorted = input.getRouting().chunkBits() > 0;
-      if (runRowLimit == 0) {
-        long byteCount = (long) preferredRowCount * Long.BYTES * (slots.length + SORT_ARRAY_COUNT);
-        runRowLimit =
-            isSorted && driver.getExecution().getMemory().tryReserveBytes(byteCount)
-                ? preferredRowCount
-                : Batch.getRowLimit(slots.length) / 2;
-      }
-      for (int count = readRun(); count > 0; count = readRun()) {
-        if (!(isSorted ? pushSortedRows(count) : pushUnsortedRows(count))) {
+    private int countThreads() {
+      return Math.clamp(
+          input.getRowCount() / Batch.MAX_ROW_COUNT,
+          1,
+          Math.min(driver.getParallelism(), Runtime.getRuntime().availableProcessors()));
+    }
+
+    private boolean pushUnsortedRuns() {
+      for (int count;
+          (count = readRun(runColumns, Batch.getRowLimit(slots.length) / 2, driver.getWorker()))
+              > 0; ) {
+        if (!pushUnsortedRows(count)) {
           return false;
         }
       }
       return true;
     }
 
-    private int readRun() {
+    /**
+     * Reads as many rows as the memory allows. The task that finishes their last range reads more.
+     */
+    private void deferRanges() {
+      QueryMemory memory = driver.getExecution().getMemory();
+      long rowLimit = memory.getHeapByteLimit() / SORT_MEMORY_DIVISOR / Long.BYTES / slots.length;
+      int threadCount = countThreads();
+      int runRowCount = getRunRowLimit();
+      KeyRangeBuffer buffer =
+          new KeyRangeBuffer(memory, slots.length, Ints.indexOf(slots, exchange.slot()));
+      PipelineRun.runTasks(
+          driver.getWorker(),
+          threadCount,
+          (_, worker) -> {
+            long[][] columns = new long[slots.length][];
+            for (int count;
+                buffer.getRowCount() <= rowLimit
+                    && (count = readRun(columns, runRowCount, worker)) > 0; ) {
+              buffer.addRows(columns, count);
+            }
+          });
+      if (buffer.getRowCount() == 0) {
+        return;
+      }
+      List<KeyRangeBuffer.Range> ranges =
+          buffer.divideRows(
+              driver.getWorker(),
+              threadCount,
+              Math.min(
+                  runRowCount / 2,
+                  Math.ceilDiv(
+                      buffer.getRowCount(),
+                      threadCount == 1 ? 1 : RANGES_PER_THREAD * threadCount)));
+      AtomicInteger openRangeCount = new AtomicInteger(ranges.size());
+      for (KeyRangeBuffer.Range range : ranges) {
+        driver.deferWork(
+            entryIndex,
+            Receiver.class,
+            receiver -> {
+              if (!buffer.readRange(
+                  range,
+                  receiver.runColumns,
+                  receiver.getRunRowLimit(),
+                  receiver::pushSortedRows)) {
+                return false;
+              }
+              if (openRangeCount.decrementAndGet() == 0) {
+                buffer.close();
+                receiver.deferRanges();
+              }
+              return true;
+            });
+      }
+    }
+
+    /** Reserves the arrays in which this thread sorts, at the first call. */
+    private int getRunRowLimit() {
+      if (runRowLimit == 0) {
+        int rowCount = Math.clamp(input.getRowCount(), 1, MAX_RUN_ROW_COUNT);
+        long byteCount = (long) rowCount * Long.BYTES * (slots.length + SORT_ARRAY_COUNT);
+        runRowLimit =
+            driver.getExecution().getMemory().tryReserveBytes(2 * byteCount)
+                ? rowCount
+                : Batch.getRowLimit(slots.length) / 2;
+      }
+      return runRowLimit;
+    }
+
+    /**
+     * Decodes blocks to {@code columns} until they reach {@code rowLimit}. Any thread may call it.
+     */
+    private int readRun(long[][] columns, int rowLimit, Worker worker) {
       int initialCapacity =
-          (int) Math.min(input.getRowCount(), runRowLimit + Batch.getRowLimit(slots.length));
+          (int) Math.min(input.getRowCount(), rowLimit + Batch.getRowLimit(slots.length));
       int count = 0;
-      while (count < runRowLimit) {
+      while (count < rowLimit) {
         StageInput.Block block = input.takeBlock();
         if (block == null) {
           break;
         }
         int endRow = count + BlockCodec.getRowCount(block.page()[block.start()]);
         for (int column = 0; column < slots.length; column++) {
-          runColumns[column] =
-              Buffers.ensureLength(runColumns[column], Math.max(initialCapacity, endRow));
+          columns[column] =
+              Buffers.ensureLength(columns[column], Math.max(initialCapacity, endRow));
         }
-        codec.decodeBlock(block.page(), block.start(), runColumns, count);
-        driver.getWorker().addWork(endRow - count);
+        codec.decodeBlock(block.page(), block.start(), columns, count);
+        worker.addWork(endRow - count);
         count =
             input.getKeyShare().equals(KeyShare.ALL)
                 ? endRow
                 : input
                     .getKeyShare()
-                    .selectRows(runColumns, Ints.indexOf(slots, exchange.slot()), count, endRow);
+                    .selectRows(columns, Ints.indexOf(slots, exchange.slot()), count, endRow);
       }
-
       return count;
     }
 
     private boolean pushUnsortedRows(int count) {
+      if (count <= rows.length) {
+        return pushColumns(runColumns, count);
+      }
       for (int start = 0; start < count; start += rows.length) {
         int batchRowCount = Math.min(rows.length, count - start);
         for (int i = 0; i < batchRowCount; i++) {
@@ -231,12 +313,18 @@ public final class ExchangeStep extends Step {
       return true;
     }
 
-    /** A column without a bound value is absent, as it would be in the sending pipeline. */
     private boolean pushRows(int count) {
       for (int column = 0; column < slots.length; column++) {
-        long[] values = Buffers.ensureLength(outputColumns[column], count);
-        outputColumns[column] = values;
-        Buffers.gatherValues(runColumns[column], rows, count, values, 0);
+        outputColumns[column] = Buffers.ensureLength(outputColumns[column], count);
+        Buffers.gatherValues(runColumns[column], rows, count, outputColumns[column], 0);
+      }
+      return pushColumns(outputColumns, count);
+    }
+
+    /** A column without a bound value is absent, as it would be in the sending pipeline. */
+    private boolean pushColumns(long[][] columns, int count) {
+      for (int column = 0; column < slots.length; column++) {
+        long[] values = columns[column];
         output.setColumn(
             slots[column],
             values[0] != 0 || Buffers.countBoundValues(values, count) > 0 ? values : null);

@@ -3,7 +3,6 @@ package org.nunatak.query.exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
-import org.nunatak.query.table.Buffers;
 
 /**
  * Maps a term ID to one of the partitions of the next stage. Equal IDs have equal destinations,
@@ -16,7 +15,7 @@ import org.nunatak.query.table.Buffers;
  * @param subdivisionCount the parts into which the hash of a second ID divides each destination
  */
 public record Routing(long[] starts, int[][] destinations, int chunkBits, int subdivisionCount) {
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   public Routing(long[] starts, int[][] destinations, int chunkBits) {
     this(starts, destinations, chunkBits, 1);
@@ -60,18 +59,28 @@ public record Routing(long[] starts, int[][] destinations, int chunkBits, int su
   }
 
   void findDestinations(long[] ids, int count, int[] target) {
-    long start = 1;
-    long end = 0;
-    int[] partitions = Buffers.NO_INTS;
+    findIntervals(ids, count, target);
     for (int row = 0; row < count; row++) {
-      long id = ids[row];
-      if (id < start || id >= end) {
-        int interval = findInterval(id);
-        start = starts[interval];
-        end = getEnd(interval);
-        partitions = destinations[interval];
+      int[] partitions = destinations[target[row]];
+      target[row] = partitions[hashToRange(ids[row] >>> chunkBits, partitions.length)];
+    }
+  }
+
+  /** Bisects for all rows at once, so that no load waits for the previous one. */
+  private void findIntervals(long[] ids, int count, int[] intervals) {
+    long minId = Long.MAX_VALUE;
+    long maxId = 0;
+    for (int row = 0; row < count; row++) {
+      minId = Math.min(minId, ids[row]);
+      maxId = Math.max(maxId, ids[row]);
+    }
+    int first = findInterval(minId);
+    Arrays.fill(intervals, 0, count, first);
+    for (int length = findInterval(maxId) - first + 1; length > 1; length -= length / 2) {
+      int half = length / 2;
+      for (int row = 0; row < count; row++) {
+        intervals[row] += half & ~(int) ((ids[row] - starts[intervals[row] + half]) >> 63);
       }
-      target[row] = partitions[hashToRange(id >>> chunkBits, partitions.length)];
     }
   }
 

@@ -18,19 +18,15 @@ final class RunSorter {
 
   /** Returns a buffer whose elements have the sorted row indexes in their low 32 bits. */
   long[] sortRows(long[] keys, int count) {
-    long varyingBits = 0;
-    for (int row = 0; row < count; row++) {
-      varyingBits |= keys[row] ^ keys[0];
-    }
-    while (Long.bitCount(varyingBits) > MAX_KEY_BITS) {
-      varyingBits &= varyingBits - 1;
-    }
+    ColumnCodec.Frame frame = ColumnCodec.Frame.fromValues(keys, count);
+    int keyBits = Math.min(MAX_KEY_BITS, frame.bits());
+    int lowBits = frame.bits() - keyBits;
     entries = Buffers.ensureLength(entries, count);
     scratch = Buffers.ensureLength(scratch, count);
     for (int row = 0; row < count; row++) {
-      entries[row] = Long.compress(keys[row], varyingBits) << Integer.SIZE | row;
+      entries[row] = frame.encodeValue(keys[row]) >>> lowBits << Integer.SIZE | row;
     }
-    for (int bit = 0; bit < Long.bitCount(varyingBits); bit += DIGIT_BITS) {
+    for (int bit = 0; bit < keyBits; bit += DIGIT_BITS) {
       sortByDigit(Integer.SIZE + bit, count);
     }
     return entries;

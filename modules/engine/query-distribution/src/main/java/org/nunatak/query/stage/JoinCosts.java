@@ -53,13 +53,21 @@ record JoinCosts(
   /** With this many, the last piece delays a stage by about a tenth. */
   private static final double BALANCING_PIECES_PER_NODE = 12;
 
+  /**
+   * Pieces that pull their rows are larger, since each divides the blocks and pages of all senders.
+   */
+  private static final double PULLING_PIECE_FACTOR = 2;
+
   /** The memory of a row with two keys, doubled because pieces differ in size. */
   private static final double DIVIDED_TABLE_BYTES_PER_ROW = 2 * 128;
 
   private static final double MAX_INLINE_VALUE_COUNT = 300_000;
 
   /** Per statement of any predicate, in a scan by subject. */
-  private static final double SUBJECT_SCAN_COST = 6;
+  private static final double SUBJECT_SCAN_COST = 3;
+
+  /** Sorting a received row, and merging it with an index. */
+  private static final double SORTED_KEY_COST = 40;
 
   /** A scan by subject also reads the statements outside a key range. */
   private static final double KEY_RANGE_FACTOR = 2;
@@ -221,7 +229,7 @@ record JoinCosts(
     double fixedNanos = TASK_COST + CALL_COST * callCount + pieceNanos;
     return Math.min(
         MAX_PIECE_OVERHEAD * nodeCount * work.estimateTime(nodeCount) / fixedNanos,
-        BALANCING_PIECES_PER_NODE * nodeCount);
+        BALANCING_PIECES_PER_NODE * nodeCount / (callCount > nodeCount ? PULLING_PIECE_FACTOR : 1));
   }
 
   /** Returns the pieces among which tables of {@code rowCount} rows need not spill. */
@@ -357,6 +365,17 @@ record JoinCosts(
   static Work estimateLocalLookup(Sizes sizes, boolean isScattered) {
     return new Work(
         sizes.inputRowCount * (isScattered ? Costs.SUBJECT_SEEK : Costs.SEEK)
+            + sizes.outputRowCount * OUTPUT_COST,
+        0);
+  }
+
+  /** The input is sorted, and merged with a scan of the pattern unless its keys are sparse. */
+  static Work estimateOwnerLookup(Sizes sizes) {
+    return new Work(
+        Math.min(
+                sizes.inputRowCount * Costs.SEEK,
+                sizes.inputRowCount * SORTED_KEY_COST
+                    + sizes.tableRowCount * SUBJECT_SCAN_COST * STATEMENTS_PER_SUBJECT)
             + sizes.outputRowCount * OUTPUT_COST,
         0);
   }

@@ -427,7 +427,7 @@ final class JoinPlacer {
       Work remote = costs.estimateRemoteLookup(sizes, nodeCount, ownerCount);
       methods.add(new Method(remote.estimateTime(nodeCount), remote, null, null));
       if (owner != null && site.isSlotVisible(owner.slot()) && builder.canProbeBy(owner.slot())) {
-        Work local = JoinCosts.estimateLocalLookup(sizes, false);
+        Work local = JoinCosts.estimateOwnerLookup(sizes);
         methods.add(
             new Method(
                 estimateMove(builder, owner, ownerCount) + local.estimateTime(ownerCount),

@@ -21,6 +21,9 @@ final class ModifierPlacer {
 
   private static final double MIN_HASHED_PARTIAL_ROW_COUNT = 200_000;
 
+  /** A new group costs about three times as much as exchanging a row. */
+  private static final double MIN_REDUCTION_FACTOR = 3;
+
   private final ClusterShape shape;
   private final JoinCosts costs;
   private final Choices choices;
@@ -237,14 +240,20 @@ final class ModifierPlacer {
   /**
    * A row costs more in a large hash table than in an exchange. But estimates of keys are often far
    * too high, and a few keys or a frequent one without a partial phase would send all rows to a few
-   * nodes.
+   * nodes. Only samples rule that out.
    */
   private boolean reducesRows(int[] keySlots) {
+    boolean isEvenlySpread =
+        Arrays.stream(keySlots)
+            .anyMatch(
+                slot -> builder.canRouteBy(slot) && costs.statistics().hasOnlyRareValues(slot));
     return choices.chooseByRule(
         shape.isForced()
-            || keyCount >= builder.getRowCount()
-            || estimatePartialRowCount() < builder.getRowCount()
-            || Arrays.stream(keySlots).allMatch(costs::hasFrequentValue));
+            || (isEvenlySpread
+                ? MIN_REDUCTION_FACTOR * estimatePartialRowCount() < builder.getRowCount()
+                : keyCount >= builder.getRowCount()
+                    || estimatePartialRowCount() < builder.getRowCount()
+                    || Arrays.stream(keySlots).allMatch(costs::hasFrequentValue)));
   }
 
   /** Returns whether the keys should be merged on several nodes. */

@@ -56,6 +56,20 @@ class BlockCodecTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 1.3", "6, 3.4", "64, 8.3", "65, 63"})
+  void fewDistantValuesTakeFewBits(int valueCount, double maxBitsPerRow) {
+    int rowCount = 2048;
+    Random random = new Random(1);
+    long[] ids = random.longs(valueCount, 0, 1L << 59).toArray();
+    long[] expected = random.ints(rowCount, 0, valueCount).mapToLong(index -> ids[index]).toArray();
+    long[] block = encodeBlock(new long[][] {expected.clone(), new long[rowCount]}, rowCount);
+    long[][] actual = new long[2][rowCount];
+    codec.decodeBlock(block, 0, actual, 0);
+    assertThat(actual[0]).isEqualTo(expected);
+    assertThat(block.length * 64.0 / rowCount).isLessThan(maxBitsPerRow + 0.1);
+  }
+
   /** Random keys of 26 bits take 9 fewer, and a repeated key takes one. */
   @ParameterizedTest
   @CsvSource({"1, 17.3", "4, 6.1"})
@@ -81,6 +95,10 @@ class BlockCodecTest {
     for (int row = 0; row < rowCount; row++) {
       boolean startsRun = row == 0 || random.nextInt(meanRunLength) == 0;
       values[row] = startsRun ? random.nextLong() & sparseMask : values[row - 1];
+    }
+    int poolSize = random.nextInt(3) == 0 ? 1 + random.nextInt(80) : rowCount;
+    for (int row = poolSize; row < rowCount; row++) {
+      values[row] = values[random.nextInt(poolSize)];
     }
     if (random.nextInt(4) == 0) {
       Arrays.sort(values);
