@@ -1,5 +1,6 @@
 package org.nunatak.sparql.evaluation;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -98,14 +99,16 @@ final class LexiconFilters {
       return null;
     }
     BitSet localShards = getLocalShards(served);
-    int[] remoteIndexes =
-        IntStream.range(0, ids.length)
-            .filter(index ->
-                TermIds.isMinted(ids[index]) && !localShards.get(TermIds.getShard(ids[index])))
-            .toArray();
-    if (remoteIndexes.length < MIN_TERM_COUNT / 2) {
+    IntArrayList remoteIndexList = new IntArrayList();
+    for (int index = 0; index < ids.length; index++) {
+      if (TermIds.isMinted(ids[index]) && !localShards.get(TermIds.getShard(ids[index]))) {
+        remoteIndexList.add(index);
+      }
+    }
+    if (remoteIndexList.size() < MIN_TERM_COUNT / 2) {
       return null;
     }
+    int[] remoteIndexes = remoteIndexList.toIntArray();
     Function<List<Span>, int[]> selectIndexes =
         spans -> {
           BitSet shards = getShards(spans);

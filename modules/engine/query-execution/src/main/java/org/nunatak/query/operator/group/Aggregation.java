@@ -17,6 +17,7 @@ import org.nunatak.query.execution.PipelineRun;
 import org.nunatak.query.execution.Worker;
 import org.nunatak.query.operator.ResultEmitter;
 import org.nunatak.query.table.Batch;
+import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.DistinctRows;
 import org.nunatak.query.table.HashPartitioner;
 import org.nunatak.query.table.PartitionBuffers;
@@ -30,6 +31,7 @@ import org.nunatak.query.table.RowTable;
  */
 final class Aggregation implements AutoCloseable {
   private static final int MAX_COMMON_GROUP_COUNT = 2048;
+  private static final int COMMON_HASH_BITS = 16;
 
   /** Every thread has the states of a common group, and those cannot spill. */
   private static final int QUERY_BYTES_PER_COMMON_GROUP = 16 << 10;
@@ -64,6 +66,7 @@ final class Aggregation implements AutoCloseable {
 
   private final int commonGroupLimit;
   private final List<ThreadAggregator> aggregators = new ArrayList<>(1);
+  private long[] commonHashBits = Buffers.NO_LONGS;
   private volatile @Nullable Partitions partitions;
 
   Aggregation(
@@ -151,7 +154,27 @@ final class Aggregation implements AutoCloseable {
     }
   }
 
+  /** Returns false if no common group has {@code hash}. Requires {@link #partitions}. */
+  boolean mayBeCommon(long hash) {
+    return (commonHashBits[(int) (hash >>> -COMMON_HASH_BITS) >>> 6]
+                >>> (hash >>> -COMMON_HASH_BITS)
+            & 1)
+        != 0;
+  }
+
+  /** Most rows of many groups are not common, and a probe of the table mispredicts its branches. */
+  private void markCommonHashes() {
+    long[][] keys = new long[keySlots.length][];
+    commonGroups.getRows().readRows(0, commonGroupLimit, keys);
+    commonHashBits = new long[(1 << COMMON_HASH_BITS) / Long.SIZE];
+    for (long hash : RowTable.hashRows(keys, commonGroupLimit, Buffers.NO_LONGS)) {
+      int bit = (int) (hash >>> -COMMON_HASH_BITS);
+      commonHashBits[bit >>> 6] |= 1L << bit;
+    }
+  }
+
   private Partitions createPartitions() {
+    markCommonHashes();
     RowTable[] tables = new RowTable[HashPartitioner.PARTITION_COUNT];
     GroupStates[] states = new GroupStates[tables.length];
     Arrays.setAll(tables, _ -> new RowTable(execution.getMemory(), keySlots.length));

@@ -371,7 +371,10 @@ final class ThreadAggregator implements Operator {
   private void findCommonGroups(long[][] keys, int rowCount) {
     if (shared.findPartitions() != null) {
       for (int row = 0; row < rowCount; row++) {
-        groups[row] = shared.commonGroups.findRow(keys, row, hashes[row]);
+        groups[row] =
+            shared.mayBeCommon(hashes[row])
+                ? shared.commonGroups.findRow(keys, row, hashes[row])
+                : RowTable.ABSENT;
       }
     } else if (inputRowCount <= UNCACHED_ROW_COUNT) {
       shared.assignCommonGroups(keys, hashes, Batch.ALL_ROWS, rowCount, groups);
@@ -388,17 +391,28 @@ final class ThreadAggregator implements Operator {
     cacheIndexes = Buffers.ensureLength(cacheIndexes, rowCount);
     missedRows = Buffers.ensureLength(missedRows, rowCount);
     for (int start = 0; start < rowCount; start += UNCACHED_ROW_COUNT) {
-// Room for the whole batch would spread a few groups beyond the first cache level.
-cachedGroups.insertRows(keys, hashes, Batch.ALL_ROWS, start, Math.min(rowCount, start + UNCACHED_ROW_COUNT), cacheIndexes);
-}
-int missCount = cachedGroups.getRowCount() == cachedGroupNumbers.size() ? 0 :
-RowTable.selectNewRows(cacheIndexes, rowCount, cachedGroupNumbers.size(), missedRows); if (missCount > 0) {
+      // Room for the whole batch would spread a few groups beyond the first cache level.
+      cachedGroups.insertRows(
+          keys,
+          hashes,
+          Batch.ALL_ROWS,
+          start,
+          Math.min(rowCount, start + UNCACHED_ROW_COUNT),
+          cacheIndexes);
+    }
+    int missCount =
+        cachedGroups.getRowCount() == cachedGroupNumbers.size()
+            ? 0
+            : RowTable.selectNewRows(cacheIndexes, rowCount, cachedGroupNumbers.size(), missedRows);
+    if (missCount > 0) {
       shared.assignCommonGroups(keys, hashes, missedRows, missCount, groups);
     }
     for (int i = 0; i < missCount; i++) {
       cachedGroupNumbers.add(groups[missedRows[i]]);
     }
-    int[] numbers = cachedGroupNumbers.elements(); for (int row = 0; row < rowCount; row++) { groups[row] = numbers[cacheIndexes[row]];
+    int[] numbers = cachedGroupNumbers.elements();
+    for (int row = 0; row < rowCount; row++) {
+      groups[row] = numbers[cacheIndexes[row]];
     }
   }
 
