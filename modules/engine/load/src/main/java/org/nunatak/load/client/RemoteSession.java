@@ -49,7 +49,6 @@ final class RemoteSession {
   private volatile SessionProgress progress = new SessionProgress(0, 0, false, 1);
   private volatile ScratchSpace scratchSpace = new ScratchSpace(0, 0);
   private boolean reportsScratchSpace = true;
-  private volatile boolean hasPolled;
   private volatile boolean isFull;
   private volatile @Nullable String lossDescription;
   private volatile @Nullable StagedData stagedData;
@@ -123,9 +122,8 @@ final class RemoteSession {
         Math.ceilDiv(session.workerCount() * 3 / 2, progress.nodeSessionCount()));
   }
 
-  /** Returns whether {@link #getPartLimit} accounts for the sessions of other loaders. */
-  boolean hasPolled() {
-    return hasPolled;
+  int getWorkerCount() {
+    return session.workerCount();
   }
 
   LoadConnection getConnection() {
@@ -226,7 +224,6 @@ final class RemoteSession {
         Thread.sleep(POLL_INTERVAL);
         progress = retryingConnection.call(LoadMethods.POLL_SESSION, createPoll(), CONTROL_TIMEOUT);
         updateScratchSpace();
-        hasPolled = true;
         if (progress.isPartitioned() && hasConnectedNode.getAsBoolean()) {
           markLost(
               new StoreException(

@@ -17,7 +17,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +119,7 @@ final class SessionPool implements AutoCloseable {
       if (selected != null) {
         lastAvailableNanos = System.nanoTime();
         if (getPartCount(selected) < selected.getPartLimit()
-            && getTotalPartCount() < partLimit
+            && getTotalPartCount() < computePartLimit(selected)
             && stagingSessionCount < MAX_SESSION_COUNT) {
           if (weight > 0 && losses.addPart(selected)) {
             selected.markFull();
@@ -136,25 +135,23 @@ final class SessionPool implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns the least loaded session. With a loader for about each node, the first node is filled
-   * before the others: it is the endpoint, usually on the loader's machine, and the input is three
-   * times all other traffic of a load.
-   */
+  /** Returns the least loaded session. */
   private @Nullable RemoteSession selectSession(List<RemoteSession> sessions) {
-    Predicate<RemoteSession> isPreferred =
-        session ->
-            nodeShare < 2
-                && session.getConnection().equals(nodes.getFirst())
-                && session.hasPolled()
-                && getPartCount(session) < session.getPartLimit();
     return sessions.stream()
         .min(
-            Comparator.comparingDouble(session ->
-                isPreferred.test(session)
-                    ? -1
-                    : (double) getPartCount(session) / session.getPartLimit()))
+            Comparator.comparingDouble(
+                session -> (double) getPartCount(session) / session.getPartLimit()))
         .orElse(null);
+  }
+
+  /**
+   * Returns this loader's share of the workers of all nodes. A part mostly waits for the lexicon,
+   * so loaders with equally many parts in flight are equally fast, whichever nodes they share.
+   */
+  private int computePartLimit(RemoteSession session) {
+    double workerShare =
+        (double) session.getWorkerCount() * sessionLimit / busyLoaderCount.getAsInt();
+    return Math.min(partLimit, (int) workerShare + BUSY_PART_COUNT);
   }
 
   /**

@@ -118,7 +118,8 @@ public final class LoadMethods {
    * The base URLs of the nodes in joining order.
    *
    * @param localIndex the index of the node that answered, or -1
-   * @param logNodeIndexes the log voters and dedicated relays among the nodes
+   * @param logNodeIndexes the leader, and while the node serves clients the other log voters and
+   *     the dedicated relays
    * @param isReady whether that node is in contact with the cluster
    */
   public record NodeList(

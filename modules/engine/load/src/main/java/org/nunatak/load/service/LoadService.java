@@ -42,6 +42,7 @@ import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.rpc.Peer;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
@@ -366,9 +367,13 @@ public final class LoadService implements AutoCloseable {
         isNodeReady.getAsBoolean());
   }
 
+  /** Without clients, only the leader has enough other work. */
   private boolean isAvoided(long nodeId) {
     ClusterState state = gateway.getClusterState();
-    return state.getLogVoters().contains(nodeId) || state.isDedicatedNode(nodeId);
+    Peer leader = gateway.getLeaderTracker().getLeader();
+    return gateway.getOverloadController().isServingClients()
+        ? state.getLogVoters().contains(nodeId) || state.isDedicatedNode(nodeId)
+        : leader != null && leader.nodeId() == nodeId;
   }
 
   private LoadMethods.SessionProgress pollSession(LoadMethods.Poll poll, LoadUser user) {

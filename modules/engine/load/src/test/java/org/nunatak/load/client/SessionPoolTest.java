@@ -6,6 +6,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,30 +40,23 @@ class SessionPoolTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1, 0, 500, 9",
-    "3, 0, 500, 3",
-    "1, 100, 500, 9",
-    "1, 200, 500, 0",
-    "3, 200, 500, 0",
-    "1, 400, 990, 9"
-  })
+  @CsvSource({"0, 500, 3", "100, 500, 3", "200, 500, 0", "400, 990, 3"})
   @Timeout(30)
-  void aLoaderWithTheShareOfOneNodeFillsItsEndpointUnlessThatLacksSpace(
-      double nodeShare, long runBytes, long usableBytes, int expectedPartCount)
-      throws InterruptedException {
+  void dividesPartsEvenlyAmongTheNodesWithSpace(
+      long runBytes, long usableBytes, int expectedPartCount) throws InterruptedException {
     List<LoadConnection> nodes =
         List.of(
             new IdleNode("a", runBytes, usableBytes),
             new IdleNode("b", 0, 1000),
             new IdleNode("c", 0, 1000));
-    try (SessionPool pool = new SessionPool(nodes, nodeShare, 3, 1000, () -> 1, _ -> {}, _ -> {})) {
+    try (SessionPool pool = new SessionPool(nodes, 1, 3, 1000, () -> 1, _ -> {}, _ -> {})) {
       // A pool opens a further session only while the others are busy.
       List<RemoteSession> acquired = new ArrayList<>();
       while (pool.listSessions().size() < nodes.size()) {
         acquired.add(pool.acquireSession(1));
       }
-      while (!pool.listSessions().stream().allMatch(RemoteSession::hasPolled)) {
+      while (!pool.listSessions().stream()
+          .allMatch(session -> session.getScratchSpace().usableBytes() > 0)) {
         Thread.sleep(20);
       }
       acquired.forEach(session -> pool.releaseSession(session, 1));
@@ -70,6 +66,27 @@ class SessionPoolTest {
         urls.add(pool.acquireSession(1).getConnection().getUrl());
       }
       assertThat(Collections.frequency(urls, "a")).isEqualTo(expectedPartCount);
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void aLoaderKeepsToItsShareOfTheWorkersUntilOthersFinish() throws Exception {
+    AtomicInteger busyLoaderCount = new AtomicInteger(10);
+    List<LoadConnection> nodes = List.of(new IdleNode("a", 0, 1000));
+    try (SessionPool pool =
+        new SessionPool(nodes, 0.1, 1, 1000, busyLoaderCount::get, _ -> {}, _ -> {})) {
+      for (int index = 0; index < 6; index++) {
+        pool.acquireSession(1);
+      }
+      FutureTask<RemoteSession> next = new FutureTask<>(() -> pool.acquireSession(1));
+      Thread thread = Thread.ofPlatform().start(next);
+      while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+      assertThat(next).isNotDone();
+      busyLoaderCount.set(5);
+      assertThat(next.get()).isNotNull();
     }
   }
 
