@@ -300,5 +300,8 @@ def wait_for_loader(process: subprocess.Popen[str], attempt: Exchange, deadline:
         attempt.status = 204
         attempt.timestamp = int(re.findall(r"snapshot (\d+)", output)[-1])
     else:
+        if "\tat org.nunatak." in output:
+            attempt.status = 500
+            return
         is_refused = re.search("nothing was (loaded|applied)", output, re.IGNORECASE)
         attempt.status = 503 if is_refused else CONNECTION_BROKEN

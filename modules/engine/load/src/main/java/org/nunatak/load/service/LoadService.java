@@ -357,6 +357,10 @@ public final class LoadService implements AutoCloseable {
                 node.getNodeId() == gateway.getNodeId()
                     || !gateway.getPeerMonitor().hasSlowDisk(node.getNodeId()))
             .toList();
+    if (nodes.isEmpty()) {
+      throw new StoreException(
+          StoreException.Code.UNAVAILABLE, "this node has just joined, and knows no members yet");
+    }
     return new NodeList(
         nodes.stream().map(getAddress).toList(),
         Lists.transform(nodes, NodeInfo::getNodeId).indexOf(gateway.getNodeId()),
