@@ -3,6 +3,7 @@ package org.nunatak.rpc;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import javax.net.ssl.KeyManagerFactory;
@@ -16,15 +17,18 @@ public record MutualTls(SslContext serverContext, SslContext clientContext) {
    */
   public static MutualTls load(KeyManagerFactory keyManagers, Path authorityFile)
       throws IOException {
+    SslProvider provider = TlsProviders.chooseProvider(keyManagers);
     return new MutualTls(
         SslContextBuilder.forServer(keyManagers)
             .trustManager(authorityFile.toFile())
             .clientAuth(ClientAuth.REQUIRE)
+            .sslProvider(provider)
             .build(),
         SslContextBuilder.forClient()
             .keyManager(keyManagers)
             .trustManager(authorityFile.toFile())
             .endpointIdentificationAlgorithm(null)
+            .sslProvider(provider)
             .build());
   }
 }

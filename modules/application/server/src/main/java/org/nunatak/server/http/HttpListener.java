@@ -2,6 +2,7 @@ package org.nunatak.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslProvider;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -22,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.rpc.TlsProviders;
 import org.nunatak.runtime.ThreadClass;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,8 +83,7 @@ public final class HttpListener {
             .setTcpKeepAlive(true);
     if (keyManagers != null) {
       options.setSsl(true).setKeyCertOptions(KeyCertOptions.wrap(keyManagers));
-      // Handshakes run on the event loops, and BoringSSL's are fast without a warm-up.
-      if (OpenSSLEngineOptions.isAvailable()) {
+      if (TlsProviders.chooseProvider(keyManagers) == SslProvider.OPENSSL) {
         options.setSslEngineOptions(new OpenSSLEngineOptions());
       }
     }
