@@ -30,12 +30,12 @@ public final class BlockedBloomFilter {
 
   public boolean mightContain(int hash) {
     int offset = getBlockOffset(hash);
+    // Without a branch, the cache misses of consecutive calls overlap.
+    int missingBits = 0;
     for (int index = 0; index < SALTS.length; index++) {
-      if ((words[offset + index] & getMask(hash, index)) == 0) {
-        return false;
-      }
+      missingBits |= ~words[offset + index] & getMask(hash, index);
     }
-    return true;
+    return missingBits == 0;
   }
 
   private int getBlockOffset(int hash) {

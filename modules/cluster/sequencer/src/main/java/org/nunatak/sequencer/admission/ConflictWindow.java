@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.admission;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.sequencer.committed.PositionWindow;
@@ -13,6 +14,12 @@ import org.nunatak.storage.key.IndexOrder;
 final class ConflictWindow {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   private static final int SLOT_COUNT = 1 << 15;
+
+  /**
+   * For the masks with a subject, by which most updates read. With {@link #SLOT_COUNT}, a fifth of
+   * them needed a validation at 16,000 commits/s.
+   */
+  private static final int SUBJECT_SLOT_COUNT = 1 << 18;
 
   /** The combinations of columns by whose values the changes are hashed. */
   private static final int[] MASKS = {
@@ -28,7 +35,7 @@ final class ConflictWindow {
   private final PositionWindow statements = PositionWindow.createForHeap(1 << 15);
 
   /** For each of {@link #MASKS}, the position of the last change in each hash slot. */
-  private final long[][] lastChanges = new long[MASKS.length][SLOT_COUNT];
+  private final long[][] lastChanges = Arrays.stream(MASKS).mapToObj(mask -> new long[countSlots(mask)]).toArray(long[][]::new);
 
   private final ScopeHistory unlistedChanges = new ScopeHistory();
   private long lastListedChange;
@@ -60,21 +67,23 @@ final class ConflictWindow {
 
   private boolean mayHaveListedChange(long[] patterns, int offset, long position) {
     int boundMask = PatternSet.getBoundMask(patterns, offset);
-    if (boundMask == PatternSet.ALL_COLUMNS) {
-      return position < statements.getHorizon()
-          || statements.getAfter(hashColumns(patterns, offset, boundMask), position) != 0;
-    }
     for (int index = 0; index < MASKS.length; index++) {
       if ((MASKS[index] & ~boundMask) == 0
           && lastChanges[index][getSlot(patterns, offset, MASKS[index])] <= position) {
         return false;
       }
     }
-    return true;
+    return boundMask != PatternSet.ALL_COLUMNS
+        || position < statements.getHorizon()
+        || statements.getAfter(hashColumns(patterns, offset, boundMask), position) != 0;
+  }
+
+  private static int countSlots(int mask) {
+    return (mask & PatternSet.SUBJECT) == 0 ? SLOT_COUNT : SUBJECT_SLOT_COUNT;
   }
 
   private static int getSlot(long[] quads, int offset, int mask) {
-    return (int) hashColumns(quads, offset, mask) & (SLOT_COUNT - 1);
+    return (int) hashColumns(quads, offset, mask) & (countSlots(mask) - 1);
   }
 
   private static long hashColumns(long[] quads, int offset, int mask) {

@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.admission;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -40,11 +41,20 @@ final class RecentTerms {
 
   private static final int RECORD_OVERHEAD_BYTES = 200;
 
-  /** The {@code matches} of {@code fingerprints} in the large batches between two positions. */
+  /** The {@code matches} of {@code fingerprints} in the batches between two positions. */
   private record Search(
-      long[] fingerprints, long afterPosition, long lastPosition, LongSet matches) {}
+      long[] fingerprints,
+      long[] sortedFingerprints,
+      long afterPosition,
+      long lastPosition,
+      LongSet matches) {}
 
   private final PositionWindow smallBatches = PositionWindow.createForHeap(3 << 13);
+
+
+  // The contents of smallBatches in log order, for searches on other threads.
+  private final LongArrayList smallFingerprints = new LongArrayList();
+  private final LongArrayList smallPositions = new LongArrayList();
 
   private final BatchWindow largeBatches;
 
@@ -63,7 +73,7 @@ final class RecentTerms {
   }
 
   long estimateBytes() {
-    return smallBatches.estimateBytes() + largeBatches.estimateBytes() + recordByteCount;
+    return smallBatches.estimateBytes() + 2L * Long.BYTES * smallPositions.size() + largeBatches.estimateBytes() + recordByteCount;
   }
 
   /** Returns the position after which no term has been forgotten. */
@@ -88,6 +98,13 @@ final class RecentTerms {
     if (fingerprints.length <= SMALL_BATCH_SIZE) {
       for (long fingerprint : fingerprints) {
         smallBatches.put(fingerprint, position);
+        smallFingerprints.add(fingerprint);
+        smallPositions.add(position);
+      }
+      if (!smallPositions.isEmpty() && smallPositions.getLong(0) <= smallBatches.getHorizon()) {
+        int count = countSmallTermsThrough(smallBatches.getHorizon());
+        smallFingerprints.removeElements(0, count);
+        smallPositions.removeElements(0, count);
       }
     } else {
       largeBatches.addBatch(fingerprints, position);
@@ -121,11 +138,6 @@ final class RecentTerms {
   /** Returns those {@code fingerprints} that occurred after a position from the horizon on. */
   LongSet findMatches(long[] fingerprints, long afterPosition) {
     LongSet matches = new LongOpenHashSet(0);
-    for (long fingerprint : fingerprints) {
-      if (smallBatches.getAfter(fingerprint, afterPosition) != 0) {
-        matches.add(fingerprint);
-      }
-    }
     long searchedPosition = afterPosition;
     Search search = lastSearch;
     if (search != null
@@ -133,16 +145,23 @@ final class RecentTerms {
         && Arrays.equals(search.fingerprints(), fingerprints)) {
       matches.addAll(search.matches());
       searchedPosition = Math.max(afterPosition, search.lastPosition());
+      matches.addAll(intersect(copySmallTermsAfter(searchedPosition), search.sortedFingerprints()));
       lastSearch = null;
+    } else {
+      for (long fingerprint : fingerprints) {
+        if (smallBatches.getAfter(fingerprint, afterPosition) != 0) {
+          matches.add(fingerprint);
+        }
+      }
     }
     largeBatches.collectMatches(fingerprints, searchedPosition, matches);
     return matches;
   }
 
   /**
-   * Searches the large batches on {@code executor}, so that {@link #findMatches} with the same
-   * arguments need only search those after {@code lastPosition}, the current end of the log.
-   * Completes on {@code loop}.
+   * Searches the batches on {@code executor}, so that {@link #findMatches} with the same arguments
+   * need only search those after {@code lastPosition}, the current end of the log. Completes on
+   * {@code loop}.
    */
   CompletableFuture<Void> prepareMatches(
       long[] fingerprints,
@@ -151,8 +170,18 @@ final class RecentTerms {
       Executor executor,
       Executor loop) {
     BatchWindow.View view = largeBatches.createView(afterPosition);
-    Search search = new Search(fingerprints, afterPosition, lastPosition, new LongOpenHashSet(0));
+    long[] smallTerms = copySmallTermsAfter(afterPosition);
+    Search search =
+        new Search(
+            fingerprints, fingerprints.clone(), afterPosition, lastPosition, new LongOpenHashSet(0));
     List<CompletableFuture<LongSet>> parts = new ArrayList<>();
+    parts.add(
+        CompletableFuture.supplyAsync(
+            () -> {
+              Arrays.sort(search.sortedFingerprints());
+              return intersect(smallTerms, search.sortedFingerprints());
+            },
+            executor));
     for (int start = 0; start < fingerprints.length; start += TERMS_PER_TASK) {
       long[] part =
           Arrays.copyOfRange(
@@ -166,6 +195,34 @@ final class RecentTerms {
               lastSearch = search;
             },
             loop);
+  }
+
+  private long[] copySmallTermsAfter(long position) {
+    return Arrays.copyOfRange(
+        smallFingerprints.elements(), countSmallTermsThrough(position), smallFingerprints.size());
+  }
+
+  private int countSmallTermsThrough(long position) {
+    int low = 0;
+    for (int high = smallPositions.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (smallPositions.getLong(middle) <= position) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static LongSet intersect(long[] fingerprints, long[] sortedFingerprints) {
+    LongSet matches = new LongOpenHashSet(0);
+    for (long fingerprint : fingerprints) {
+      if (Arrays.binarySearch(sortedFingerprints, fingerprint) >= 0) {
+        matches.add(fingerprint);
+      }
+    }
+    return matches;
   }
 
   private static LongSet searchView(BatchWindow.View view, long[] fingerprints) {

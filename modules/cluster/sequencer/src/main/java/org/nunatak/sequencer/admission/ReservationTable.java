@@ -51,6 +51,8 @@ final class ReservationTable {
 
   private record Waiter(boolean hasReservation, boolean isLoad, CompletableFuture<Void> release) {}
 
+  private record Overlap(Submission submission, List<NavigableMap<Long, Reservation>> groups) {}
+
   private static final class Reservation {
     final long id;
     final long sequenceNumber;
@@ -91,6 +93,9 @@ final class ReservationTable {
   private final int[] patternCounts = new int[PatternSet.ALL_COLUMNS + 1];
 
   private long lastSequenceNumber;
+
+  /** The admission of one submission asks for its overlap up to three times. */
+  private @Nullable Overlap lastOverlap;
 
   /** {@code holdEndListener} gets the ID of each reservation that stops holding back commits. */
   ReservationTable(EventLoop loop, LongConsumer holdEndListener) {
@@ -338,6 +343,7 @@ final class ReservationTable {
   }
 
   private void replacePatterns(Reservation reservation, long[] patterns) {
+    lastOverlap = null;
     for (int offset = 0; offset < reservation.patterns.length; offset += WIDTH) {
       reservationsByPattern.computeIfPresent(
           Key.of(reservation.patterns, offset),
@@ -361,7 +367,15 @@ final class ReservationTable {
    * Returns groups of reservations by sequence number. For a commit, the time does not depend on
    * the number of reservations.
    */
+  @SuppressWarnings("ReferenceEquality")
   private List<NavigableMap<Long, Reservation>> findOverlapping(Submission submission) {
+    if (lastOverlap == null || lastOverlap.submission() != submission) {
+      lastOverlap = new Overlap(submission, searchOverlapping(submission));
+    }
+    return lastOverlap.groups();
+  }
+
+  private List<NavigableMap<Long, Reservation>> searchOverlapping(Submission submission) {
     WriteSet writes = WriteSet.of(submission);
     long[] written = Longs.concat(writes.adds(), writes.retractions());
     if (submission.record() instanceof LogRecord.Publish) {

@@ -41,6 +41,9 @@ public final class HeartbeatSender {
   /** A change of a relay costs its members two handshakes each, so a slightly slow one stays. */
   private static final double MIN_RELAY_SPEED = 0.6;
 
+  /** A node whose speed varies around one limit would take and lose the role every second. */
+  private static final double MIN_NEW_RELAY_SPEED = 0.85;
+
   /** How often the groups follow changes of the range map. */
   private static final Duration REGROUPING_INTERVAL = Duration.ofSeconds(2);
 
@@ -188,12 +191,21 @@ public final class HeartbeatSender {
     return lagDetector.addSample(positionsByNode);
   }
 
+  private double getMinRelaySpeed(long nodeId) {
+    return relays.stream().anyMatch(relay -> relay.getNodeId() == nodeId)
+        ? MIN_RELAY_SPEED
+        : MIN_NEW_RELAY_SPEED;
+  }
+
   private void updateGroups(Set<Long> suspectedIds) {
     ClusterState state = context.getState();
     Set<Long> excludedIds =
         Sets.union(
             suspectedIds,
-            Maps.filterValues(slowNodes.getSlowNodes(), speed -> speed < MIN_RELAY_SPEED).keySet());
+            Maps.filterEntries(
+                    slowNodes.getSlowNodes(),
+                    slow -> slow.getValue() < getMinRelaySpeed(slow.getKey()))
+                .keySet());
     List<NodeInfo> newRelays =
         RelayPlanner.chooseRelays(state, context.settings().relayThreshold(), excludedIds, relays);
     long nowNanos = context.loop().getNanoTime();

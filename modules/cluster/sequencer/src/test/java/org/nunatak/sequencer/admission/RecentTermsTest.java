@@ -20,7 +20,7 @@ class RecentTermsTest {
   private long lastPosition;
 
   @Test
-  void concurrentSearchesFindTheTermsOfEachOther() {
+  void concurrentSearchesFindTheTermsOfEachOtherAndOfCommits() {
     SplittableRandom random = new SplittableRandom(1);
     List<Runnable> tasks = new ArrayList<>();
     List<CompletableFuture<Void>> admissions = new ArrayList<>();
@@ -32,10 +32,25 @@ class RecentTermsTest {
                 .prepareMatches(fingerprints, 0, lastPosition, tasks::add, tasks::add)
                 .thenRun(() -> admitBatch(fingerprints)));
       } else {
+        admitBatch(random.longs(20, 0, 50_000).map(HashCommon::mix).toArray());
         tasks.remove(random.nextInt(tasks.size())).run();
       }
     }
     assertThat(admissions).allSatisfy(admission -> assertThat(admission).isCompleted());
+  }
+
+  @Test
+  void aSearchFindsTheTermsOfCommitsFromTheHorizonOn() {
+    while (terms.getHorizon() == 0) {
+      terms.addBatch(new long[] {++lastPosition}, lastPosition);
+    }
+    long horizon = terms.getHorizon();
+    long[] fingerprints = {lastPosition, horizon + 1, horizon, lastPosition + 1};
+
+    terms.prepareMatches(fingerprints, horizon, lastPosition, Runnable::run, Runnable::run).join();
+
+    assertThat(terms.findMatches(fingerprints, horizon))
+        .isEqualTo(LongSet.of(horizon + 1, lastPosition));
   }
 
   private void admitBatch(long[] fingerprints) {
