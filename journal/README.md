@@ -45,6 +45,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Delivering each round while the log replicates it](tentative-delivery.md)
 - [A filter of all terms on the leader](term-filter.md)
 - [One state machine for a commit](commit-machine.md)
+- [Commits beside a load](commits-beside-loads.md)
 - [The leader at the peak, and a zone that fails or returns](leader-peak.md)
 - [Commits on machines that stall](commit-stalls.md)
 - [The load of the leader and the relays](leader-load.md)

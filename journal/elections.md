@@ -75,6 +75,12 @@ another's acknowledgement, and a snapshot may pass an unacknowledged commit. But
 Promise 1 forbids acknowledging it earlier, so only the repair can be faster. It now starts after 2 s, and the gap was 3.1 to 3.4 s with 300,000 triples. One second was not chosen: while a zone is down, every stall of that length
 would start unthrottled copies. Nodes that have not reported since the cluster's start keep 5 s.
 
+## A leader whose process has ended
+
+When the leader's zone was killed at full size, commits stopped for 599 ms, of which 500 were the election timeout. But the machine of an ended process refuses connections.
+A follower that has heard nothing for two ticks now calls the leader with a message that has no effect, and takes a refusal for a resignation. The pre-vote still needs a majority that has found the same.
+In the simulation the longest commit fell from about 525 ms to 208, or 232 with the whole zone. A lost machine or a partition still takes the timeout. A shorter timeout would risk the elections above.
+
 ## A handover on real machines
 
 The working day on 24 machines had one `slow_leader` handover, from a host that withheld 0.7 cores on average to one that withheld 0.45. It left a backlog of 1 s.

@@ -18,13 +18,13 @@ In a profile of the simulation, which has no sockets, the touched ranges were 23
 ## Changes for the peak
 
 **The gains are estimates from those shares.** The simulation charges nothing for computing.
-Together with all other changes, they raised the peak [on 48 machines](tentative-delivery.md#on-separate-machines-the-latency-did-not-fall) from the 11,100 commits/s of 0.5.0 to 16,100.
+Together with all other changes, they raised the peak [on 48 machines](tentative-delivery.md#a-first-comparison-on-separate-machines) from the 11,100 commits/s of 0.5.0 to 16,100.
 
 | Change | Share of the thread |
 |---|---|
 | Relays pass submissions on over the interactive connection, whose threads decrypt and decode them, and encrypt the answers. The control thread never writes another class's socket | 20% |
 | While commits are relayed, only the relay of the leader's zone reads from the leader. The others each read from their zone's follower, so no follower delays two of them | 10% |
-| With 256 pending commits, a commit waits for all replica groups, and finds its touched ranges only after 40 ms. One position per pass then acknowledges most commits | 12% |
+| With 256 pending commits, a commit waits for all replica groups, and finds its touched ranges only after 40 ms (since replaced). One position per pass then acknowledges most commits | 12% |
 | The leader does not decode the commits and terms that it has appended | 4% |
 
 An [earlier thread for all submissions](leader-load.md#each-change-by-itself) cost 1 ms at 2,000/s and gained nothing on one machine. This one is used only above 3,500 commits/s.
@@ -68,6 +68,29 @@ So that limit applies with more than 18 relays, or about 400 nodes. No size betw
 The leader sent each returning voter its backlog in eight batches of 1 MB at a time, ahead of the rounds. After an outage of 12 s, commits took a mean of 184 to 200 ms for half a second, and that grew with the outage.
 While a large cluster commits, a follower that is a tick behind now gets two batches of 96 kB at a time, or of the last tick's bytes if those are more.
 The first half seconds then took 46, 45 and 38 ms, against 47 with the zone down. The returning members' fetches, 60 MB/s from the followers, are not limited.
+
+On 48 machines a zone's return still gave commits a p50 of 100 to 330 ms for six seconds. The per-second CPU times and bytes showed two causes; neither fix has been measured there by itself.
+
+| Cause | Change |
+|---|---|
+| One follower served the backlogs of 14 nodes with 5 cores, and sent 60 MB/s on the connections of its control thread. With a zone down, every round needs that follower | A node that is 8,192 entries behind fetches over the bulk connection, and the voter filters at a low priority |
+| The zone's first node became a relay while its code was cold. Its own zone was still suspected, so it took members of the others to even out the groups. The leader changed the relays 12 times | A failed zone's relay is not replaced, and a relay may keep all members of its zone. A slow node returns to the role only well above the limit at which it lost it |
+
+Streams of 3 s instead of 250 ms, which would spare the reopening round trips, gained nothing in the simulation, with or without a zone.
+
+## The profile on 48 machines
+
+At 16,300 commits/s, with 10 billion triples. The shares are of the control thread's Java samples.
+
+| Share | Cause | Change |
+|---|---|---|
+| 23% | Acknowledgements. Delivery took 50 ms, so every commit passed the wait of 40 ms and then found its ranges after all | A cursor tests a commit's keys until one is in a lagging range. The position of all ranges usually covers the rest. It replaces the two thresholds |
+| 8% | Three searches of the reservations per commit | One search |
+| 7% more submissions | False conflicts: 32,768 slots are overwritten within a commit's latency. Their validations also made those reservations | 262,144 slots for the masks with a subject |
+| 5% | Retractions looked up in several generations of statements | The subject's slot is tested first |
+| 4% in the working day | The summary of each round for the leader's own, empty replica | Another thread makes it |
+
+A stall limit in place of the wait of 40 ms was tried first. On one machine, whose starved members stall all the time, it left the share at 19%.
 
 ## What remains
 

@@ -46,7 +46,7 @@ It also replaces the [direct delivery](commit-hops.md#direct-delivery) of 17 to 
 | With `stalls:28` | 35.5; 78 | 33.4; 65 |
 | Packets/s at the leader, 2,000 commits/s | 13,700 | 8,700 |
 
-### On separate machines, the latency did not fall
+### A first comparison on separate machines
 
 One run of each build on the same 48 machines, with 1 billion triples, mixed traffic and random nodes. The new build also had [the filter of terms](term-filter.md), which was completed during the run, and [the changes for the peak](leader-peak.md).
 
@@ -59,8 +59,24 @@ One run of each build on the same 48 machines, with 1 billion triples, mixed tra
 | Calls for terms per commit | 6.2 | 3.4 |
 | Peak commits/s | 11,100 | 16,100 |
 
-The simulation predicted 4 to 5 ms less, and the cause of the difference is unknown. One candidate is the marker: it needs the commit's notice, which waits for the next round, then an fsync and a report.
-Another is Guava's filter, whose construction took a core of the leader. The next measurement should time the markers and the tentative reports separately. Unless it finds a gain, this design is not worth its narrower protection.
+The simulation predicted 4 to 5 ms less. That build's filter took a core of the leader, and the two runs were minutes apart on shared hosts, so they could not show the gain of one change.
+
+### A paired measurement
+
+A throwaway build changed its mode every 500 ms by the wall clock, and the leader sorted the commits by mode. So all variants had the same seconds on a machine with a load average near 100.
+21 processes, 3 ms of added round trip, 600 commits/s and rounds of 4.2 ms. Each row is the range of seven intervals with 740 commits per mode.
+
+| From admission to acknowledgement | p50, ms |
+|---|---|
+| Tentative delivery | 15.8 to 17.4 |
+| **Only committed entries** | **20.0 to 22.7** |
+| No wait for the markers, as a bound | 15.2 to 16.9 |
+| No wait for the snapshot delegates, as a bound | 15.8 to 17.3 |
+| Relays hold a report for at most a tenth of a round | 16.0 to 18.2 |
+| Rounds of 2.5 ms | 14.7 to 17.1 |
+
+**The gain is 4 to 5 ms, as predicted, so the design stays.** The suspected markers cost at most 0.5 ms. On 48 machines with 10 billion triples, delivery now takes 4.6 ms after the log's commit:
+the copies 4.5, the markers 4.2 and the delegates 1.8, all at once. Shorter rounds would gain 0.8 ms for a quarter more messages, and the leader has no time for those [during a load](commits-beside-loads.md).
 
 ## Checks
 

@@ -24,17 +24,30 @@ Estimates for 48 nodes, 14 replica groups and 2,000 commits/s. Only the last was
 
 ## Design
 
-Dedicated voters, or else the leader, build one Bloom filter per shard by polling the 32-bit hashes of its further terms. A filter is a lookup at a position about a second old, which the leader's window of recent terms
+The leader builds one Bloom filter per shard by polling the 32-bit hashes of its further terms. A filter is a lookup at a position about a second old, which the leader's window of recent terms
 completes, as it does any lookup. If the filter may have a term, the leader tries its recent records, and otherwise refuses at once. The gateway then looks all terms up.
 
 That refusal costs a round trip, so the gateway predicts it. It keeps a score for each role of a term: predicate, column, and added or retracted. Terms of added statements start as new, and those of retracted ones as old.
 A role that fails one time in five is looked up first.
 
 The filter takes 12 bits per term and a quarter for growth. With less heap it goes down to 8 bits, and below that the leader has none, which its heartbeats say. So 6 GB of heap cover 2.5 billion terms.
-A filter that is full is read again from the start, after any open load. That, or a restart, should take 4 minutes per 1.5 billion terms (estimate), during which commits look up everything.
+A filter that is full is read again from the start. Meanwhile, and after an election, commits look up everything.
 
 The first version used Guava's filter. On 48 machines with 12 billion triples it was incomplete 8 minutes after the load, and took 80% of the voters' CPU samples.
 A split block filter has replaced it: an addition to 300 MB takes 63 instead of 780 ns on the development machine, for twice the false positives.
+
+### Why it was missing after a large load
+
+At full size the filter of 3 GB was complete only three to five minutes after the load. Large shards were not read while a load was open, since it might outgrow their filters again.
+All three dedicated voters then read the whole lexicon, each at 9 million terms/s, of whose time two thirds were additions on one thread.
+
+| Change | Effect |
+|---|---|
+| During a load, a full filter is replaced by one with four times its terms, up to the heap's share | It follows the load, which mints 4 million terms/s. All readings total 4/3 of the last |
+| The responses of the replica groups are added in parallel | About 2.5 times the rate (estimate) |
+| Only the leader builds a filter | A third of the replicas' work, and the followers keep their heap. A new leader has none for about two minutes (estimate) |
+
+The leader could instead add the fingerprints of the staged terms that it admits, without any read. That would need a second path for the same filter, with counts that depend on uncommitted entries.
 
 ## Figures
 
@@ -57,7 +70,7 @@ With [the shorter rounds](leader-peak.md#a-zone-down) too:
 **A commit that retracts old terms keeps its lookup round.** `bench` is mostly of that kind, with about half of its terms old, so the filter halves its calls and gains it 1 to 3 ms.
 Under 1% of the submissions were refused.
 
-[On 48 machines](tentative-delivery.md#on-separate-machines-the-latency-did-not-fall), `bench` made 3.7 calls per commit with a complete filter, against 6.2 in 0.5.0.
+[On 48 machines](tentative-delivery.md#a-first-comparison-on-separate-machines), `bench` made 3.7 calls per commit with a complete filter, against 6.2 in 0.5.0.
 
 ## Checks
 
@@ -65,5 +78,7 @@ Two faults were planted: the leader ignores the filter's answer, or does not low
 
 ## What remains
 
-One call per commit for old terms needs their bytes in one place. The likeliest way is a cache on the dedicated voters: they see all terms that commits mint, but keep them for only 40 s, and only as leader.
+The filter halves the calls of `bench`, to 3.2 per commit, and does not reach one. An old term needs its bytes, and no one machine has room for those: even 16 bytes for each of 1.6 billion terms exceed the leader's disk.
+One call would save little anyway. On 48 machines the whole lookup takes 2.5 ms and one of its calls 2.4, so only an answer on the gateway or the leader would be faster.
+The leader has the terms of the last 45 s, but a gateway cannot know which those are without a further index, and real retractions are seldom that young.
 A curation tool that reads a record and changes it through the same node already finds its terms in that node's cache.

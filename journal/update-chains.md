@@ -41,6 +41,8 @@ Eight processes with 2 ms of added round trip, on a machine with a load average 
 
 5,000 updates at once all committed in 8 s, without an election. At a load average of 90, they took 4.6 s (1,085/s), during which unrelated requests waited for up to 1.4 s; 64 clients then got 544/s on one key and 633/s on 10,000. In `HotKeyTest`, 2,000 at once take under 2 simulated seconds.
 
+With six processes of 4 cores, 64 clients got 1,071 increments/s on one key and 1,745 on 10,000. 5,000 at once all committed without an election.
+
 | Planted fault | Found by `HotKeyTest` |
 |---|---|
 | A member is ordered before its predecessor | 6 of 6 seeds |

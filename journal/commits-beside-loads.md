@@ -1,0 +1,30 @@
+# Commits beside a load
+
+## Problem
+
+At full size, commits took twice as long while the night was parsed, and had a stall when it was published. The means of a whole run did not show where.
+So the nodes now time each part of the delivery, and the harness tabulates the phases by 10 s.
+
+| Mean ms, 48 machines and 10 billion triples | After the load | While it is parsed |
+|---|---|---|
+| Lookup | 2.5 | 4.2 |
+| Replication, among machines that take no part in the load | 5.3 | **7.9** |
+| Delivery; its markers | 4.6; 4.2 | **12.8**; 7.0 |
+| From a batch's arrival at the relay until a member's report; the share over 8 ms | 3.4; 2% | 8.0; 34% |
+| Of that, the wait for the apply loop; the fsync | 0.1; 0.6 | 0.6; 0.9 |
+
+## Causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The leader admits 117 batches of staged terms per second, each in one task of about 2 ms | A third of its control thread's samples. A commit passes that thread four times | The search for a batch's 27,000 terms among those of recent commits, which was most of it, runs on another thread |
+| Bulk traffic fills the queues of the network | The backlog of the day's first 10 s began and ended with 340 to 460 MB/s per node, of a large join | [The transport](transport.md) bounds the bulk bytes in flight |
+| A publication dropped every interval of the other nodes, in case a segment reached into one. Each drop rebuilt the index and the memtable | Applying one batch took 40 to 360 ms on all storage nodes at once. We inferred the cause from the code | Only the bounds of the load's own files are candidates |
+| A reference to staged terms is a barrier for [tentative delivery](tentative-delivery.md) | About 40% of the rounds have one | None |
+
+## What remains
+
+Delivering those references tentatively would gain an estimated 2 ms of 31 while a load is parsed: a quarter of the commits would save a round and the minting.
+A member would store such a batch only if it has the staged terms, and `recover` would have to replay it with the digests of its shards. That was judged too much risk for the gain.
+
+The leader still adds each batch to the filter of its generation, and checks its quorums range by range: together about 0.8 ms. The members mint a batch on the apply loop, in 1 to 4 ms, and search for terms that the leader has proved to be new.
