@@ -18,7 +18,7 @@ So the nodes now time each part of the delivery, and the harness tabulates the p
 | Cause | Evidence | Change |
 |---|---|---|
 | The leader admits 117 batches of staged terms per second, each in one task of about 2 ms | A third of its control thread's samples. A commit passes that thread four times | The search for a batch's 27,000 terms among those of recent commits, which was most of it, runs on another thread |
-| Bulk traffic fills the queues of the network | The backlog of the day's first 10 s began and ended with 340 to 460 MB/s per node, of a large join | [The transport](transport.md) bounds the bulk bytes in flight |
+| Bulk traffic fills the queues of the network | The backlog of the day's first 10 s began and ended with 340 to 460 MB/s per node, of a large join | [A window](bulk-window.md) bounds the bulk bytes in flight |
 | A publication dropped every interval of the other nodes, in case a segment reached into one. Each drop rebuilt the index and the memtable | Applying one batch took 40 to 360 ms on all storage nodes at once. We inferred the cause from the code | Only the bounds of the load's own files are candidates |
 | A reference to staged terms is a barrier for [tentative delivery](tentative-delivery.md) | About 40% of the rounds have one | None |
 

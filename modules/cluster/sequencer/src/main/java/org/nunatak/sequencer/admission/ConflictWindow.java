@@ -1,7 +1,7 @@
 package org.nunatak.sequencer.admission;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.sequencer.committed.PositionWindow;
 import org.nunatak.storage.key.IndexOrder;
@@ -35,7 +35,8 @@ final class ConflictWindow {
   private final PositionWindow statements = PositionWindow.createForHeap(1 << 15);
 
   /** For each of {@link #MASKS}, the position of the last change in each hash slot. */
-  private final long[][] lastChanges = Arrays.stream(MASKS).mapToObj(mask -> new long[countSlots(mask)]).toArray(long[][]::new);
+  private final long[][] lastChanges =
+      Arrays.stream(MASKS).mapToObj(mask -> new long[countSlots(mask)]).toArray(long[][]::new);
 
   private final ScopeHistory unlistedChanges = new ScopeHistory();
   private long lastListedChange;

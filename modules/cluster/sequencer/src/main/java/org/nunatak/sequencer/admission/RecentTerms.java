@@ -51,7 +51,6 @@ final class RecentTerms {
 
   private final PositionWindow smallBatches = PositionWindow.createForHeap(3 << 13);
 
-
   // The contents of smallBatches in log order, for searches on other threads.
   private final LongArrayList smallFingerprints = new LongArrayList();
   private final LongArrayList smallPositions = new LongArrayList();
@@ -73,7 +72,10 @@ final class RecentTerms {
   }
 
   long estimateBytes() {
-    return smallBatches.estimateBytes() + 2L * Long.BYTES * smallPositions.size() + largeBatches.estimateBytes() + recordByteCount;
+    return smallBatches.estimateBytes()
+        + 2L * Long.BYTES * smallPositions.size()
+        + largeBatches.estimateBytes()
+        + recordByteCount;
   }
 
   /** Returns the position after which no term has been forgotten. */
@@ -173,7 +175,11 @@ final class RecentTerms {
     long[] smallTerms = copySmallTermsAfter(afterPosition);
     Search search =
         new Search(
-            fingerprints, fingerprints.clone(), afterPosition, lastPosition, new LongOpenHashSet(0));
+            fingerprints,
+            fingerprints.clone(),
+            afterPosition,
+            lastPosition,
+            new LongOpenHashSet(0));
     List<CompletableFuture<LongSet>> parts = new ArrayList<>();
     parts.add(
         CompletableFuture.supplyAsync(
