@@ -6,8 +6,9 @@ import java.util.Arrays;
  * Packs the non-negative values of one column of a block.
  *
  * <pre>
- * column  base; gathered bits; value count (32 bits), dictionary size (8), high bits (8), low bits (16);
- *         {@link ColumnDictionary}; run starts, if there are fewer values than rows; low parts; high parts, if they have bits
+ * column  base; gathered bits; value count (32 bits), dictionary size (8), has stride (1),
+ *         high bits (7), low bits (16); {@link ColumnDictionary} or {@link ColumnStride};
+ *         run starts, if there are fewer values than rows; low parts; high parts, if they have bits
  * </pre>
  *
  * A run of equal values is stored once, and a bitmap marks the rows that start one. If the high
@@ -18,6 +19,7 @@ final class ColumnCodec {
   private static final int HEADER_WORD_COUNT = 3;
   private static final int MIN_SAVED_BITS = 4;
   private static final int DICTIONARY_SHIFT = 24;
+  private static final long STRIDE_FLAG = 1 << 23;
 
   /** With fewer values, unary high parts save less than their own words. */
   static final int MIN_ORDERED_COUNT = 32;
@@ -27,7 +29,7 @@ final class ColumnCodec {
    * the base or, if that is much shorter, the bits that differ within the column, which suits IDs
    * of several kinds.
    */
-  record Frame(long base, long gatheredBits, int bits) {
+  record Frame(long min, long gatheredBits, int bits) {
     static Frame fromValues(long[] values, int count) {
       long min = Long.MAX_VALUE;
       long max = 0;
@@ -43,12 +45,16 @@ final class ColumnCodec {
     static Frame fromBounds(long min, long max, long varyingBits) {
       int bits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
       return Long.bitCount(varyingBits) + MIN_SAVED_BITS <= bits
-          ? new Frame(min & ~varyingBits, varyingBits, Long.bitCount(varyingBits))
+          ? new Frame(min, varyingBits, Long.bitCount(varyingBits))
           : new Frame(min, 0, bits);
     }
 
+    long getBase() {
+      return min & ~gatheredBits;
+    }
+
     long encodeValue(long value) {
-      return gatheredBits == 0 ? value - base : Long.compress(value, gatheredBits);
+      return gatheredBits == 0 ? value - min : Long.compress(value, gatheredBits);
     }
 
     /** Returns the width of the high parts of {@code count} codes. */
@@ -61,7 +67,11 @@ final class ColumnCodec {
 
   /** Returns the most words that a column of {@code rowCount} rows takes. */
   static int countMaxWords(int rowCount) {
-    return HEADER_WORD_COUNT + rowCount + 1 + 3 * Math.ceilDiv(rowCount, Long.SIZE);
+    return HEADER_WORD_COUNT
+        + ColumnStride.WORD_COUNT
+        + rowCount
+        + 1
+        + 3 * Math.ceilDiv(rowCount, Long.SIZE);
   }
 
   /**
@@ -81,6 +91,12 @@ final class ColumnCodec {
       frame = new Frame(0, 0, Integer.SIZE - Integer.numberOfLeadingZeros(dictionarySize - 1));
       position += dictionarySize;
     }
+    boolean hasStride =
+        dictionarySize == 0 && ColumnStride.tryEncode(values, rowCount, frame.min, words, position);
+    if (hasStride) {
+      frame = Frame.fromValues(values, rowCount);
+      position += ColumnStride.WORD_COUNT;
+    }
     if (repeatCount * frame.bits > 2 * rowCount + Long.SIZE) {
       count = collapseRuns(values, rowCount, words, position);
       position += Math.ceilDiv(rowCount, Long.SIZE);
@@ -93,10 +109,11 @@ final class ColumnCodec {
       highBits = 0;
     }
     int lowBits = frame.bits - highBits;
-    words[start] = frame.base;
+    words[start] = frame.getBase();
     words[start + 1] = frame.gatheredBits;
     words[start + 2] =
         (long) count << Integer.SIZE
+            | (hasStride ? STRIDE_FLAG : 0)
             | (long) dictionarySize << DICTIONARY_SHIFT
             | (long) highBits << Character.SIZE
             | lowBits;
@@ -113,9 +130,11 @@ final class ColumnCodec {
     long gatheredBits = words[start + 1];
     int count = (int) (words[start + 2] >>> Integer.SIZE);
     int dictionarySize = (int) words[start + 2] >>> DICTIONARY_SHIFT;
-    int highBits = (int) words[start + 2] >>> Character.SIZE & 0xff;
+    int highBits = (int) words[start + 2] >>> Character.SIZE & 0x7f;
+    boolean hasStride = (words[start + 2] & STRIDE_FLAG) != 0;
     int lowBits = (char) words[start + 2];
-    int runStarts = start + HEADER_WORD_COUNT + dictionarySize;
+    int runStarts =
+        start + HEADER_WORD_COUNT + (hasStride ? ColumnStride.WORD_COUNT : dictionarySize);
     int position = runStarts + (count < rowCount ? Math.ceilDiv(rowCount, Long.SIZE) : 0);
     position = unpackLowParts(words, position, lowBits, values, firstRow, count);
     if (highBits > 0) {
@@ -128,6 +147,10 @@ final class ColumnCodec {
       for (int i = firstRow; i < firstRow + count; i++) {
         values[i] = base + (gatheredBits == 0 ? values[i] : Long.expand(values[i], gatheredBits));
       }
+    }
+    if (hasStride) {
+      ColumnStride.decodeValues(
+          words, start + HEADER_WORD_COUNT, values, firstRow, firstRow + count);
     }
     for (int row = rowCount - 1, run = count - 1; run < row; row--) {
       values[firstRow + row] = values[firstRow + run];

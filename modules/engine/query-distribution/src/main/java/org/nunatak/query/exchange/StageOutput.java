@@ -17,8 +17,14 @@ import org.nunatak.runtime.StoreException;
 
 /** The rows that one task produces, divided by the partitions of the next stage. */
 public final class StageOutput implements AutoCloseable {
-  /** The values that one thread buffers for all destinations together. */
-  private static final int BUFFERED_VALUE_COUNT = 1 << 18;
+  /**
+   * The values that one thread buffers for all destinations together. Four times as many rows in a
+   * block save two bits of each key, and most of the header's three.
+   */
+  private static final int MIN_BUFFERED_VALUE_COUNT = 1 << 18;
+
+  private static final int MAX_BUFFERED_VALUE_COUNT = 1 << 20;
+  private static final int HEAP_LIMIT_BYTES_PER_VALUE = 512;
 
   private static final int MIN_BLOCK_ROW_COUNT = 256;
 
@@ -43,9 +49,14 @@ public final class StageOutput implements AutoCloseable {
     this.routing = routing;
     this.buffer = new BlockBuffer(memory);
     this.destinationCount = routing.getDestinationLimit();
+    int bufferedValueCount =
+        Math.clamp(
+            memory.getHeapByteLimit() / HEAP_LIMIT_BYTES_PER_VALUE,
+            MIN_BUFFERED_VALUE_COUNT,
+            MAX_BUFFERED_VALUE_COUNT);
     this.blockRowCount =
         Math.clamp(
-            BUFFERED_VALUE_COUNT / routing.countDestinations() / Math.max(1, format.slots().length),
+            bufferedValueCount / routing.countDestinations() / Math.max(1, format.slots().length),
             Math.min(MIN_BLOCK_ROW_COUNT, Batch.getRowLimit(format.slots().length) / 2),
             Batch.MAX_ROW_COUNT / 2);
     this.missingRowCount = new AtomicLong(rowLimit);

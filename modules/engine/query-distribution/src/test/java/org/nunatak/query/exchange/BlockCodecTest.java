@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.SlotSet;
+import org.nunatak.term.InlineDecimals;
 
 class BlockCodecTest {
   private final BlockCodec codec =
@@ -70,6 +71,24 @@ class BlockCodecTest {
     assertThat(block.length * 64.0 / rowCount).isLessThan(maxBitsPerRow + 0.1);
   }
 
+  /** One value without the stride, beyond the sample, leaves the column as it is. */
+  @ParameterizedTest
+  @CsvSource({"0, 13.3", "1, 27.3"})
+  void decimalsWithTwoDigitsTakeFewBits(int lastMillionths, double maxBitsPerRow) {
+    int rowCount = 2048;
+    long[] expected =
+        new Random(1)
+            .longs(rowCount, 300, 1100)
+            .map(hundredths -> InlineDecimals.createId(hundredths * 10_000))
+            .toArray();
+    expected[rowCount - 1] = InlineDecimals.createId(5_000_000L + lastMillionths);
+    long[] block = encodeBlock(new long[][] {expected.clone(), new long[rowCount]}, rowCount);
+    long[][] actual = new long[2][rowCount];
+    codec.decodeBlock(block, 0, actual, 0);
+    assertThat(actual[0]).isEqualTo(expected);
+    assertThat(block.length * 64.0 / rowCount).isLessThan(maxBitsPerRow + 0.1);
+  }
+
   /** Random keys of 26 bits take 9 fewer, and a repeated key takes one. */
   @ParameterizedTest
   @CsvSource({"1, 17.3", "4, 6.1"})
@@ -95,6 +114,10 @@ class BlockCodecTest {
     for (int row = 0; row < rowCount; row++) {
       boolean startsRun = row == 0 || random.nextInt(meanRunLength) == 0;
       values[row] = startsRun ? random.nextLong() & sparseMask : values[row - 1];
+    }
+    long stride = random.nextInt(3) == 0 ? 1 + random.nextLong(1L << random.nextInt(40)) : 1;
+    for (int row = 0; row < rowCount - random.nextInt(2); row++) {
+      values[row] -= (values[row] >>> 3) % stride << 3;
     }
     int poolSize = random.nextInt(3) == 0 ? 1 + random.nextInt(80) : rowCount;
     for (int row = poolSize; row < rowCount; row++) {
