@@ -43,6 +43,8 @@ final class ClusterPlan {
   /** The size above which a range splits. */
   final long rangeByteLimit;
 
+  final int subjectStripeCount;
+
   /** The mean read work of a node, or 0 if there is too little to balance. */
   final double meanWork;
 
@@ -100,6 +102,7 @@ final class ClusterPlan {
         Math.min(
             settings.rangeByteLimit(),
             Math.max(MIN_RANGE_BYTE_LIMIT, bytesPerNode / MIN_RANGES_PER_NODE));
+    subjectStripeCount = settings.subjectStripeCount();
     groups = ReplicaGroups.findGroups(this);
   }
 

@@ -26,8 +26,13 @@ final class ScatterPolicy {
       for (Keyspace keyspace : Keyspace.values()) {
         Predicate<RangePlan> isSelected =
             range -> isScattered(range) && range.getSpan().keyspace() == keyspace;
-        scattered.stream().filter(isSelected).forEach(range -> range.setLoadCounted(true));
-        MovePlanner.planMoves(plan, new StatementBalance(plan, isSelected));
+        List<RangePlan> selected = scattered.stream().filter(isSelected).toList();
+        selected.forEach(range -> range.setLoadCounted(true));
+        if (keyspace == Keyspace.SPO && plan.subjectStripeCount > 1) {
+          StripePolicy.planStripes(plan, selected);
+        } else {
+          MovePlanner.planMoves(plan, new StatementBalance(plan, isSelected));
+        }
       }
     }
     return scattered.stream().noneMatch(ScatterPolicy::isChanging);

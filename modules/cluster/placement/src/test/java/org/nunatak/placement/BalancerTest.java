@@ -335,15 +335,7 @@ class BalancerTest {
   void scattersALoadBeforeItsDataArrivesAndHoldsVotersWhileItStages() {
     ModelCluster cluster = new ModelCluster(ClusterSettings.DEFAULTS, 12, 1);
     cluster.runFor(Duration.ofSeconds(3));
-    long loadId = cluster.applyRecord(new LogRecord.BeginLoad());
-    List<KeySample> samples =
-        ORDERS.stream()
-            .flatMap(keyspace ->
-                IntStream.range(0, KEY_COUNT)
-                    .mapToObj(
-                        index -> new KeySample(keyspace, createKey(FIRST_KEY + index), KEY_BYTES)))
-            .toList();
-    cluster.balancer.addLoadSamples(loadId, samples);
+    long loadId = announceLoad(cluster);
     assertThat(cluster.balancer.isLoadPrepared(loadId, cluster)).isFalse();
     cluster.runFor(Duration.ofSeconds(3));
     assertThat(cluster.balancer.isLoadPrepared(loadId, cluster)).isTrue();
@@ -365,6 +357,58 @@ class BalancerTest {
     cluster.runFor(Duration.ofSeconds(8));
     assertThat(cluster.getRanges())
         .anyMatch(range -> range.isStoredOn(13) && !range.span().isLexicon());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1, 3", "6, 3, 6", "16, 1, 14", "48, 3, 42", "50, 3, 40"})
+  void stripesStoreAQuarterOfTheLoadedSubjectsOnMostNodes(
+      int nodeCount, int zoneCount, int minOwnerCount) {
+    ClusterSettings defaults = ClusterSettings.DEFAULTS;
+    ClusterSettings settings =
+        new ClusterSettings(
+            defaults.replicationFactor(),
+            defaults.retention(),
+            defaults.maximumQueryAge(),
+            defaults.logByteLimit(),
+            defaults.repairDelay(),
+            defaults.loadTimeout(),
+            defaults.rangeByteLimit(),
+            true,
+            defaults.localCopyByteLimit(),
+            defaults.copyBytesPerSecond(),
+            defaults.relayThreshold(),
+            defaults.directRoundSize(),
+            defaults.keyLifetime(),
+            6);
+    ModelCluster cluster = new ModelCluster(settings, nodeCount, zoneCount);
+    cluster.runFor(Duration.ofSeconds(10));
+    long loadId = announceLoad(cluster);
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.balancer.isLoadPrepared(loadId, cluster)).isTrue();
+    addData(cluster);
+    cluster.applyRecord(new LogRecord.AbortLoad(loadId));
+    assertQuiescent(cluster);
+    assertEvenBytes(cluster);
+    assertThat(cluster.copiedBytes).isZero();
+    Span quarter = Span.of(Keyspace.SPO, createKey(KEY_COUNT / 2), createKey(KEY_COUNT * 3 / 4));
+    assertThat(
+            cluster.getState().getRangeMap().findRanges(quarter).stream()
+                .flatMap(range -> range.voters().stream())
+                .distinct())
+        .hasSizeGreaterThanOrEqualTo(minOwnerCount);
+  }
+
+  private static long announceLoad(ModelCluster cluster) {
+    long loadId = cluster.applyRecord(new LogRecord.BeginLoad());
+    List<KeySample> samples =
+        ORDERS.stream()
+            .flatMap(keyspace ->
+                IntStream.range(0, KEY_COUNT)
+                    .mapToObj(
+                        index -> new KeySample(keyspace, createKey(FIRST_KEY + index), KEY_BYTES)))
+            .toList();
+    cluster.balancer.addLoadSamples(loadId, samples);
+    return loadId;
   }
 
   static ClusterSettings createSettings(int replicationFactor, boolean isBalancingEnabled) {

@@ -24,6 +24,7 @@ import java.time.Duration;
  * @param directRoundSize the log entries per round of up to 5 ms above which commits travel through
  *     the relays
  * @param keyLifetime how long an idempotency key stays used; at most {@code retention}
+ * @param subjectStripeCount the runs of SPO ranges that a large load gives each replica group
  */
 public record ClusterSettings(
     int replicationFactor,
@@ -38,13 +39,21 @@ public record ClusterSettings(
     long copyBytesPerSecond,
     int relayThreshold,
     int directRoundSize,
-    Duration keyLifetime) {
+    Duration keyLifetime,
+    int subjectStripeCount) {
   private static final long DEFAULT_LOCAL_COPY_BYTE_LIMIT = 8L << 30;
   private static final long DEFAULT_COPY_BYTES_PER_SECOND = 0;
   private static final int DEFAULT_RELAY_THRESHOLD = 16;
 
   /** A commit with new terms takes two entries. */
   private static final int DEFAULT_DIRECT_ROUND_SIZE = 32;
+
+  /**
+   * Six stripes spread the scans of large joins over two to three times as many nodes, but short
+   * queries then send a fifth more messages. Raise it where large joins matter more. See
+   * journal/subject-stripes.md.
+   */
+  private static final int DEFAULT_SUBJECT_STRIPE_COUNT = 1;
 
   private static final Duration DEFAULT_KEY_LIFETIME = Duration.ofMinutes(10);
 
@@ -87,7 +96,7 @@ public record ClusterSettings(
         DEFAULT_DIRECT_ROUND_SIZE);
   }
 
-  /** Creates settings with the default key lifetime. */
+  /** Creates settings with the default key lifetime and stripes. */
   public ClusterSettings(
       int replicationFactor,
       Duration retention,
@@ -114,7 +123,8 @@ public record ClusterSettings(
         copyBytesPerSecond,
         relayThreshold,
         directRoundSize,
-        getDefaultKeyLifetime(retention));
+        getDefaultKeyLifetime(retention),
+        DEFAULT_SUBJECT_STRIPE_COUNT);
   }
 
   public static Duration getDefaultKeyLifetime(Duration retention) {

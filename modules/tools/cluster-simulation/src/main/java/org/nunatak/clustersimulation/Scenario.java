@@ -57,7 +57,8 @@ record Scenario(
             Choices.pick(random, List.of(0L, 64L << 10, 1L << 20)),
             SMALL_RELAY_THRESHOLD,
             SMALL_DIRECT_ROUND_SIZE,
-            retention);
+            retention,
+            ClusterSettings.DEFAULTS.subjectStripeCount());
     return new Scenario(
         seed,
         nodeCount,

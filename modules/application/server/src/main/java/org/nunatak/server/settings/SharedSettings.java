@@ -399,6 +399,14 @@ public final class SharedSettings {
   public long maximumRangeBytes;
 
   @Option(
+      names = "--subject-stripes",
+      paramLabel = "COUNT",
+      defaultValue = "1",
+      description =
+          "Runs of subjects that a large load gives each replica group. More speed up large joins, and cost short queries messages.")
+  public int subjectStripeCount;
+
+  @Option(
       names = "--balancing",
       arity = "1",
       paramLabel = "BOOLEAN",
@@ -477,7 +485,8 @@ public final class SharedSettings {
         maximumCopyBytesPerSecond,
         relayThreshold,
         ClusterSettings.DEFAULTS.directRoundSize(),
-        getKeyLifetime());
+        getKeyLifetime(),
+        subjectStripeCount);
   }
 
   public Duration getKeyLifetime() {
@@ -582,6 +591,8 @@ public final class SharedSettings {
     checkArgument(
         maximumRangeBytes > 0 && maximumLogBytes > 0,
         "max-range-size and max-log-size must be positive");
+    checkArgument(
+        subjectStripeCount > 0, "subject-stripes is %s, expected at least 1", subjectStripeCount);
     checkArgument(
         maximumCopyBytesPerSecond == 0 || maximumCopyBytesPerSecond >= 64 << 10,
         "max-copy-rate is %s bytes per second, expected 0 or at least 64k",
