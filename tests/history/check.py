@@ -10,6 +10,7 @@ from pathlib import Path
 
 from admin_checks import check_bindings, check_jobs, check_roles
 from archive_checks import check_archived_history
+from held_checks import check_held_loads
 from history import History
 from planted_errors import PLANTERS
 from read_checks import ReadChecker
@@ -31,6 +32,7 @@ def check_record(record: Record) -> History:
     check_archived_history(history)
     check_roles(history)
     check_bindings(history)
+    check_held_loads(history, write_checker.commits_by_owner)
     check_jobs(history, write_checker.commits_by_owner)
     return history
 

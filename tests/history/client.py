@@ -288,7 +288,9 @@ class Client:
         return attempt
 
 
-def wait_for_loader(process: subprocess.Popen[str], attempt: Exchange, deadline: float) -> None:
+def wait_for_loader(
+    process: subprocess.Popen[str], attempt: Exchange, deadline: float, is_hold: bool = False
+) -> None:
     try:
         output = process.communicate(timeout=max(0.1, deadline - time.monotonic()))[0]
     except subprocess.TimeoutExpired:
@@ -296,7 +298,10 @@ def wait_for_loader(process: subprocess.Popen[str], attempt: Exchange, deadline:
         output = process.communicate()[0]
     attempt.end = time.monotonic()
     attempt.body = output[-400:]
-    if process.returncode == 0:
+    if is_hold:
+        # Whatever its outcome, a hold commits nothing.
+        attempt.status = 503
+    elif process.returncode == 0:
         attempt.status = 204
         attempt.timestamp = int(re.findall(r"snapshot (\d+)", output)[-1])
     else:

@@ -17,6 +17,7 @@ from record import (
     ChangeRead,
     CommitRead,
     Exchange,
+    HeldLoad,
     Job,
     Query,
     Record,
@@ -145,6 +146,17 @@ def refuse_archived_undo(record: Record) -> None:
     next(each for each in undos if each.exchange.status == 409).exchange.status = 410
 
 
+def lose_previewed_row(record: Record) -> None:
+    loads = (each for each in record.requests if isinstance(each, HeldLoad))
+    remove_line((preview for load in loads for preview in load.previews), r"(?m)^<urn:op:.*\n")
+
+
+def abort_published_load(record: Record) -> None:
+    loads = (each for each in record.requests if isinstance(each, HeldLoad))
+    load = next(each for each in loads if each.write.attempts[-1].is_successful())
+    load.aborts.append(replace(load.exchange, status=204))
+
+
 def report_foreign_commit_for_revert(record: Record) -> None:
     revert = next(iterate_successes(record, Revert))
     revert.exchange.timestamp = select_write(record, "data").attempts[0].timestamp
@@ -205,6 +217,8 @@ PLANTERS: list[Callable[[Record], None]] = [
     change_message,
     lose_listed_commit,
     refuse_archived_undo,
+    lose_previewed_row,
+    abort_published_load,
     report_foreign_commit_for_revert,
     refuse_applied_role,
     lose_revocation,

@@ -139,6 +139,19 @@ class Revert(Request):
 
 
 @dataclass(eq=False)
+class HeldLoad(Request):
+    """The exchange holds the load. The write has the publications that were not refused."""
+
+    write: Write
+    graph: str
+    previews: list[Exchange] = field(default_factory=list)
+    patches: list[Exchange] = field(default_factory=list)
+    false_assertions: list[Exchange] = field(default_factory=list)
+    refusals: list[Exchange] = field(default_factory=list)
+    aborts: list[Exchange] = field(default_factory=list)
+
+
+@dataclass(eq=False)
 class Read(Request):
     snapshot: SnapshotReference
 

@@ -35,7 +35,7 @@ from record import Dump, FeedPage, Job, Record, Settings, Write
 from workload import run_clients
 
 DEFAULT_FEATURES = (
-    "large,new-terms,joined-loads,shapes,bindings,roles,jobs,inference,search,undo,names,time"
+    "large,new-terms,joined-loads,held,shapes,bindings,roles,jobs,inference,search,undo,names,time"
 )
 DEFAULT_FAULTS = (
     "kill,terminate,pause,kill-and-pause,kill-all,power-loss,power-loss-all,isolate,reset,split,"

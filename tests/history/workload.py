@@ -9,6 +9,7 @@ from admin_client import AdminClient
 from archive_client import ArchiveClient
 from client import Client, SharedState
 from data_client import DataClient
+from held_client import HeldClient
 from record import Request, Settings, Write
 
 
@@ -70,6 +71,9 @@ def run_clients(
     if "jobs" in settings.features:
         reader = ArchiveClient(shared, f"{process_index}-archive")
         threads.append((reader, reader.use_history, 0.1))
+    if "held" in settings.features:
+        holder = HeldClient(shared, f"{process_index}-held")
+        threads.append((holder, holder.run_held_load, 1))
     with ThreadPoolExecutor(len(threads)) as executor:
         for future in [executor.submit(repeat_action, *thread) for thread in threads]:
             future.result()
