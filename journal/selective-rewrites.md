@@ -49,7 +49,7 @@ One node, 20 million triples, medians in ms on a busy machine. The column of 0.5
 | Case | Cause | Likely remedy |
 |---|---|---|
 | A self-join before a selective pattern | The bad plan no longer appears at 2 or 20 million triples, but nothing prevents it | Let `KeyedScan` look past lookups, also in stages |
-| Ranges of doubles with 17 digits, and of times with microseconds | Their minted IDs have no order | Index their values in the text index, which returns candidates as for strings. `MAX` and `ORDER BY` need more |
+| `MAX`, `ORDER BY` and wide ranges of minted numbers and times | Their IDs have no order | Page through the value tokens, as ranked search does through hits |
 | A join in the union of 900,000 graphs | Estimates count each copy of a triple, and lookups read all copies | Seek past the copies |
 | Instances per class, with inference | Each listed predicate counts as a frequent one, so the closure of all classes seems cheaper | Count the listed predicates themselves |
 | A join on `STRSTARTS(?a, ?b)` | A cross product | An interval join on strings |

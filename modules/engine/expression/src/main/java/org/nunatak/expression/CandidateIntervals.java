@@ -144,14 +144,18 @@ public final class CandidateIntervals {
       for (int tag = TermIds.TAG_INTEGER; tag <= TermIds.TAG_FLOAT; tag++) {
         boolean roundsToFloat =
             tag == TermIds.TAG_FLOAT || constant.getNumberType() == NumberType.FLOAT;
-        double margin =
-            Math.max(
-                Math.abs(value) * (roundsToFloat ? FLOAT_MARGIN : DOUBLE_MARGIN), Float.MIN_NORMAL);
+        double margin = getMargin(value, roundsToFloat);
         thresholds[2 * tag] = findLowerBound(tag, value - margin);
         thresholds[2 * tag + 1] = findLowerBound(tag, value + margin);
       }
     }
     return thresholds;
+  }
+
+  /** Returns the distance from {@code value} within which a promoted number may equal it. */
+  static double getMargin(double value, boolean roundsToFloat) {
+    return Math.max(
+        Math.abs(value) * (roundsToFloat ? FLOAT_MARGIN : DOUBLE_MARGIN), Float.MIN_NORMAL);
   }
 
   private static long findLowerBound(int tag, double bound) {

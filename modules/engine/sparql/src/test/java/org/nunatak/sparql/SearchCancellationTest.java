@@ -39,9 +39,7 @@ class SearchCancellationTest {
               IntStream.range(0, 500)
                   .mapToObj(index -> "'%d %s'".formatted(index, "a b a c ".repeat(2000)))
                   .collect(Collectors.joining(", ", "INSERT DATA { :s :text ", " }")));
-      while (cluster.getTextSearches().stream().anyMatch(node -> node.countUnindexedTerms() > 0)) {
-        Thread.sleep(10);
-      }
+      cluster.waitUntilIndexed();
       // Together they take several minutes.
       List<WordSearch> searches = Collections.nCopies(20_000, PHRASE_SEARCH);
       Deadline deadline = new Deadline(Duration.ofMinutes(3));

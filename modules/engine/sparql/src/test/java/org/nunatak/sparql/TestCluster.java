@@ -256,6 +256,12 @@ final class TestCluster implements AutoCloseable {
     return getTextSearches().stream().mapToLong(TextSearch::getSearchCount).sum();
   }
 
+  void waitUntilIndexed() throws InterruptedException {
+    while (getTextSearches().stream().anyMatch(node -> node.countUnindexedTerms() > 0)) {
+      Thread.sleep(10);
+    }
+  }
+
   List<TextSearch> getTextSearches() {
     return engines.stream().map(QueryEngine::getTextSearch).toList();
   }

@@ -13,6 +13,7 @@ import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.Operands;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Restriction;
+import org.nunatak.query.algebra.ValueSearch;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.term.TermIds;
@@ -54,7 +55,14 @@ public record ValueRanges(int position, long[] bounds) {
                 position, ranges == null ? bounds : combineBounds(ranges.bounds, bounds, 2));
       }
     }
-    return ranges;
+    ValueSearch search = textCandidates.isEmpty() ? null : ValueSearch.findSearch(quad);
+    long[] values = search == null ? null : textCandidates.get(search.getIndex());
+    if (values == null || (ranges != null && ranges.position != Pattern.Quad.OBJECT)) {
+      return ranges;
+    }
+    long[] bounds = combineBounds(values, Buffers.NO_LONGS, 1);
+    return new ValueRanges(
+        Pattern.Quad.OBJECT, ranges == null ? bounds : combineBounds(ranges.bounds, bounds, 2));
   }
 
   /** Returns the keys with the one {@code prefix} that {@code path} can limit to these ranges. */

@@ -2,7 +2,6 @@ package org.nunatak.query.algebra;
 
 import com.google.common.collect.Sets;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Set;
 import org.apache.jena.sparql.expr.E_IsBlank;
 import org.apache.jena.sparql.expr.E_IsIRI;
@@ -28,9 +27,7 @@ final class KindTests {
         operands.length == 1 && Operands.isVariable(operands[0])
             ? findKinds(formula.source())
             : null;
-    return kinds == null || kinds.isEmpty()
-        ? null
-        : new Restriction(operands[0], List.of(), null, kinds);
+    return kinds == null || kinds.isEmpty() ? null : new Restriction(operands[0], kinds);
   }
 
   /**

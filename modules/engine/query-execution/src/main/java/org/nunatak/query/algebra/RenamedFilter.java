@@ -26,8 +26,7 @@ final class RenamedFilter {
     Condition renamed =
         new Condition.Computed(
             condition.formula().replaceSlot(extend.slot(), slot),
-            new Restriction(
-                slot, restriction.alternatives(), restriction.text(), restriction.kinds()),
+            restriction.withSlot(slot),
             null,
             SlotSet.EMPTY,
             List.of());

@@ -12,15 +12,21 @@ import org.nunatak.term.TermKind;
  *
  * @param alternatives a disjunction of comparisons with constants, or empty if there is none
  * @param kinds the kinds of term that can pass, or empty if the condition is no test of the kind
+ * @param comparisonIndex identifies the {@code alternatives} in their query, on every node, or is
+ *     {@code Integer.MAX_VALUE} if there are none
  */
 public record Restriction(
-    int slot, List<Bound> alternatives, @Nullable TextRestriction text, Set<TermKind> kinds) {
-  Restriction(int slot, List<Bound> alternatives, @Nullable TextRestriction text) {
-    this(slot, alternatives, text, Set.of());
+    int slot,
+    List<Bound> alternatives,
+    @Nullable TextRestriction text,
+    Set<TermKind> kinds,
+    int comparisonIndex) {
+  Restriction(int slot, Set<TermKind> kinds) {
+    this(slot, List.of(), null, kinds, Integer.MAX_VALUE);
   }
 
-  Restriction(int slot, List<Bound> alternatives) {
-    this(slot, alternatives, null);
+  Restriction withSlot(int newSlot) {
+    return new Restriction(newSlot, alternatives, text, kinds, comparisonIndex);
   }
 
   /**

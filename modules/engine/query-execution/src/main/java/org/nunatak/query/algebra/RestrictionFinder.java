@@ -3,6 +3,7 @@ package org.nunatak.query.algebra;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.jena.sparql.expr.E_Equals;
 import org.apache.jena.sparql.expr.E_LogicalOr;
@@ -20,6 +21,9 @@ import org.nunatak.expression.TextPredicate;
 
 /** Finds what a condition requires of one variable, in a form that an index can evaluate. */
 final class RestrictionFinder {
+  /** A disjunction of comparisons of one variable. */
+  private record Comparisons(int slot, List<Restriction.Bound> bounds) {}
+
   private final Namespace names;
   private final Function<Expr, Formula> formulaTranslator;
 
@@ -29,15 +33,27 @@ final class RestrictionFinder {
   }
 
   @Nullable Restriction findRestriction(Expr condition) {
-    return addTextRestriction(condition, findComparisons(condition));
+    Comparisons values = findComparisons(condition);
+    TextRestriction text = findTextRestriction(condition);
+    if (values != null) {
+      return new Restriction(
+          values.slot, values.bounds, text, Set.of(), names.symbols().createComparisonIndex());
+    }
+    return text == null
+        ? null
+        : new Restriction(
+            names.getSlot(text.alternatives().getFirst().predicate().variable()),
+            List.of(),
+            text,
+            Set.of(),
+            Integer.MAX_VALUE);
   }
 
-  /** Returns {@code values} with the tests of text that {@code expression} is, if it is any. */
-  private @Nullable Restriction addTextRestriction(Expr expression, @Nullable Restriction values) {
+  private @Nullable TextRestriction findTextRestriction(Expr expression) {
     List<TextPredicate> predicates = new ArrayList<>();
     if (!collectTextPredicates(expression, predicates)
         || predicates.stream().map(TextPredicate::variable).distinct().count() != 1) {
-      return values;
+      return null;
     }
     List<TextRestriction.Alternative> alternatives = new ArrayList<>();
     for (TextPredicate predicate : predicates) {
@@ -48,10 +64,7 @@ final class RestrictionFinder {
                   .map(argument -> formulaTranslator.apply(new E_Str(argument)))
                   .toList()));
     }
-    return new Restriction(
-        names.getSlot(predicates.getFirst().variable()),
-        values == null ? List.of() : values.alternatives(),
-        new TextRestriction(names.symbols().createTextRestrictionIndex(), alternatives));
+    return new TextRestriction(names.symbols().createTextRestrictionIndex(), alternatives);
   }
 
   /** Returns whether {@code expression} is a disjunction of tests of text against constants. */
@@ -76,17 +89,17 @@ final class RestrictionFinder {
         && predicates.add(predicate);
   }
 
-  private @Nullable Restriction findComparisons(Expr expression) {
+  private @Nullable Comparisons findComparisons(Expr expression) {
     if (expression instanceof E_LogicalOr or) {
-      return uniteRestrictions(
+      return uniteComparisons(
           Arrays.asList(findComparisons(or.getArg1()), findComparisons(or.getArg2())));
     }
     if (expression instanceof E_OneOf in && !in.getRHS().isEmpty()) {
-      List<@Nullable Restriction> alternatives = new ArrayList<>();
+      List<@Nullable Comparisons> alternatives = new ArrayList<>();
       for (Expr member : in.getRHS()) {
-        alternatives.add(createRestriction(in.getLHS(), Comparison.EQUAL, member));
+        alternatives.add(findComparison(in.getLHS(), Comparison.EQUAL, member));
       }
-      return uniteRestrictions(alternatives);
+      return uniteComparisons(alternatives);
     }
     // The candidates of "=" include the constant itself, also if it is NaN.
     Comparison comparison =
@@ -94,13 +107,13 @@ final class RestrictionFinder {
     if (comparison == null || !(expression instanceof ExprFunction2 function)) {
       return null;
     }
-    Restriction restriction = createRestriction(function.getArg1(), comparison, function.getArg2());
-    return restriction != null
-        ? restriction
-        : createRestriction(function.getArg2(), comparison.swapOperands(), function.getArg1());
+    Comparisons found = findComparison(function.getArg1(), comparison, function.getArg2());
+    return found != null
+        ? found
+        : findComparison(function.getArg2(), comparison.swapOperands(), function.getArg1());
   }
 
-  private @Nullable Restriction createRestriction(Expr operand, Comparison comparison, Expr right) {
+  private @Nullable Comparisons findComparison(Expr operand, Comparison comparison, Expr right) {
     CompilationDeadline.countStep();
     Symbols symbols = names.symbols();
     boolean isOnText = operand instanceof E_Str && comparison == Comparison.EQUAL;
@@ -112,7 +125,7 @@ final class RestrictionFinder {
       return null;
     }
     if (right.isFunction()) {
-      return new Restriction(
+      return new Comparisons(
           names.getSlot(left.asVar()),
           List.of(
               new Restriction.Bound(
@@ -121,7 +134,7 @@ final class RestrictionFinder {
     int constant =
         symbols.getConstantOperand(
             right.isConstant() ? right.getConstant().asNode() : right.asVar());
-    return new Restriction(
+    return new Comparisons(
         names.getSlot(left.asVar()),
         List.of(new Restriction.Bound(comparison, constant, null, isOnText)));
   }
@@ -136,16 +149,16 @@ final class RestrictionFinder {
     };
   }
 
-  private static @Nullable Restriction uniteRestrictions(List<@Nullable Restriction> restrictions) {
+  private static @Nullable Comparisons uniteComparisons(List<@Nullable Comparisons> alternatives) {
     List<Restriction.Bound> bounds = new ArrayList<>();
     int slot = -1;
-    for (Restriction restriction : restrictions) {
-      if (restriction == null || (slot >= 0 && restriction.slot() != slot)) {
+    for (Comparisons found : alternatives) {
+      if (found == null || (slot >= 0 && found.slot() != slot)) {
         return null;
       }
-      slot = restriction.slot();
-      bounds.addAll(restriction.alternatives());
+      slot = found.slot();
+      bounds.addAll(found.bounds);
     }
-    return new Restriction(slot, List.copyOf(bounds));
+    return new Comparisons(slot, List.copyOf(bounds));
   }
 }

@@ -45,6 +45,7 @@ public final class Symbols {
   private int usedHiddenSlotCount;
   private int triplePatternCount;
   private int textRestrictionCount;
+  private int comparisonCount;
   private int expansionCount;
   private boolean hasService;
   private final List<Node> requiredEndpoints = new ArrayList<>();
@@ -223,6 +224,10 @@ public final class Symbols {
   /** Counts a {@link DisjunctionExpansion}, and returns whether the query may have it. */
   boolean reserveExpansion() {
     return ++expansionCount <= MAX_EXPANSION_COUNT;
+  }
+
+  int createComparisonIndex() {
+    return comparisonCount++;
   }
 
   int createTextRestrictionIndex() {

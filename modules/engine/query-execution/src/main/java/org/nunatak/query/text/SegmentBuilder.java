@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.nunatak.expression.ValueKeyRange;
 import org.nunatak.expression.WordScores;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
@@ -43,6 +44,12 @@ final class SegmentBuilder {
       if (field.equals(Tokens.STRING_FIELD)) {
         startField(Tokens.LANGUAGE_FIELD).addToken(Tokens.encodeLanguage(terms, index));
       }
+    }
+    if (ValueKeyRange.hasKeys(kind)) {
+      startField(Tokens.VALUE_FIELD)
+          .addToken(Tokens.encodeValue(kind, ValueKeyRange.computeKey(terms, index)));
+    } else {
+      startField(Tokens.VALUE_FIELD).addCode(Tokens.PRESENCE_CODE);
     }
     hashes.add(hash);
     counterValues.add(Tokens.encodeCounter(counter, kind));

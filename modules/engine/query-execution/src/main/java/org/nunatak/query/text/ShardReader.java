@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
@@ -131,6 +132,11 @@ final class ShardReader {
   /** Throws if the request of this search has timed out. */
   void checkDeadline() {
     deadline.checkActive();
+  }
+
+  /** Returns the documents of all shards of this node. */
+  IndexReader getIndexReader() {
+    return version.reader();
   }
 
   Lexicon getLexicon() {

@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.expression.TextPredicate.Fragment;
+import org.nunatak.expression.ValueKeyRange;
 import org.nunatak.expression.WordQuery;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RangeReader;
@@ -76,6 +77,8 @@ public final class TextSearch implements AutoCloseable {
       @Since(value = 5, ignorable = true) @Nullable Duration timeout,
       @Since(value = 5, ignorable = true) long searchId) {}
 
+  record ValueRequest(ValueKeyRange range, int matchLimit, Duration timeout, long searchId) {}
+
   /** {@code bounds} is null if there are too many matches, or if the index is unusable. */
   record Matches(long @Nullable [] bounds, boolean isIndexed) implements Answer {}
 
@@ -97,6 +100,7 @@ public final class TextSearch implements AutoCloseable {
           Duration.ofSeconds(10),
           ThreadClass.REQUEST.createDaemonFactory("text-search-"));
   private final RangeReader.Operation<Request, Matches> fragmentOperation;
+  private final RangeReader.Operation<ValueRequest, Matches> valueOperation;
   private final RangeReader.Operation<WordRequest, WordResponse> wordOperation;
   private final LongAdder searchCount = new LongAdder();
 
@@ -116,6 +120,11 @@ public final class TextSearch implements AutoCloseable {
             RpcMethod.ofLongRead("lexicon.searchText", Request.class, Matches.class),
             this::enqueueSearch,
             this::matchFragments);
+    valueOperation =
+        reader.register(
+            RpcMethod.ofLongRead("lexicon.searchValues", ValueRequest.class, Matches.class),
+            this::enqueueSearch,
+            this::matchValues);
     wordOperation =
         reader.register(
             RpcMethod.ofLongRead("lexicon.searchWords", WordRequest.class, WordResponse.class),
@@ -168,14 +177,37 @@ public final class TextSearch implements AutoCloseable {
     if (query == null || !maintainer.isEnabled()) {
       return null;
     }
-    LongArrayList bounds = new LongArrayList(query.findInlineBounds());
-    for (Matches part :
+    return mergeMatches(
+        query.findInlineBounds(),
         readAllShards(
             fragmentOperation,
             (timeout, searchId) -> new Request(query, matchLimit, timeout, searchId),
             snapshot,
-            deadline)) {
+            deadline));
+  }
+
+  /** Like {@link #findTerms}, for the minted terms of {@code range} and all of other tags. */
+  public long @Nullable [] findValues(
+      ValueKeyRange range, int matchLimit, long snapshot, Deadline deadline) {
+    if (!maintainer.isEnabled()
+        || gateway.getTransport().getClusterVersion().getActiveVersion() < 6) {
+      return null;
+    }
+    int tag = TermIds.getMintedTag(range.kind());
+    return mergeMatches(
+        new long[] {0, TermIds.createId(tag, 0), TermIds.createId(tag + 1, 0), Long.MAX_VALUE},
+        readAllShards(
+            valueOperation,
+            (timeout, searchId) -> new ValueRequest(range, matchLimit, timeout, searchId),
+            snapshot,
+            deadline));
+  }
+
+  private static long @Nullable [] mergeMatches(long[] otherBounds, List<Matches> parts) {
+    LongArrayList bounds = new LongArrayList(otherBounds);
+    for (Matches part : parts) {
       if (part.bounds == null) {
+
         return null;
       }
       bounds.addElements(bounds.size(), part.bounds);
@@ -337,7 +369,7 @@ public final class TextSearch implements AutoCloseable {
 
   private Matches matchFragments(LocalRead read, List<Span> spans, Request request) {
     BitSet shards = listShards(spans);
-    int matchLimit = (int) (request.matchLimit * getShare(shards)) + MATCH_LIMIT_MARGIN;
+    int matchLimit = divideMatchLimit(request.matchLimit, shards);
     return new Matches(
         searchShards(
             read.getLexicon(),
@@ -346,6 +378,23 @@ public final class TextSearch implements AutoCloseable {
             createDeadline(request.timeout),
             reader -> FragmentMatcher.findMatches(reader, request.query, matchLimit)),
         isIndexed(shards));
+  }
+
+  private Matches matchValues(LocalRead read, List<Span> spans, ValueRequest request) {
+    BitSet shards = listShards(spans);
+    int matchLimit = divideMatchLimit(request.matchLimit, shards);
+    return new Matches(
+        searchShards(
+            read.getLexicon(),
+            shards,
+            request.searchId,
+            createDeadline(request.timeout),
+            reader -> ValueMatcher.findMatches(reader, request.range, matchLimit)),
+        isIndexed(shards));
+  }
+
+  private static int divideMatchLimit(int matchLimit, BitSet shards) {
+    return (int) (matchLimit * getShare(shards)) + MATCH_LIMIT_MARGIN;
   }
 
   private WordResponse rankWords(LocalRead read, List<Span> spans, WordRequest request) {

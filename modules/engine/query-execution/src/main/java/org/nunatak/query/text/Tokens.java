@@ -10,6 +10,8 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+import org.nunatak.expression.ValueKeyRange;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
@@ -45,6 +47,9 @@ final class Tokens {
 
   /** Has the result of {@link #encodeLanguage}. */
   static final String LANGUAGE_FIELD = "language";
+
+  /** Has the result of {@link #encodeValue} for a number or time, and else {@link #PRESENCE}. */
+  static final String VALUE_FIELD = "value";
 
   /** The value of {@link TermBytes#computeShardedHash}. */
   static final String HASH_FIELD = "hash";
@@ -153,6 +158,14 @@ final class Tokens {
     BytesRef token = new BytesRef(Ascii.toLowerCase(tag) + "-");
     token.length = Math.min(token.length, IndexWriter.MAX_TERM_LENGTH);
     return token;
+  }
+
+  /** Returns a token that sorts by {@code kind} and then by the {@link ValueKeyRange} key. */
+  static BytesRef encodeValue(TermKind kind, int key) {
+    byte[] token = new byte[1 + Integer.BYTES];
+    token[0] = (byte) (kind == TermKind.NUMERIC ? 'n' : 't');
+    NumericUtils.intToSortableBytes(key, token, 1);
+    return new BytesRef(token);
   }
 
   static long encodeCounter(long counter, TermKind kind) {

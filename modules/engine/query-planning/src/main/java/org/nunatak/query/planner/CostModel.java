@@ -154,11 +154,10 @@ final class CostModel {
         && estimate.isRestricted()
         && !boundSlots.contains(quad.operands()[Pattern.Quad.SUBJECT])
         && !boundSlots.contains(quad.operands()[Pattern.Quad.OBJECT])) {
-      cost +=
-          rowCount
-              * matchCost
-              * estimate.unrestrictedRowCount()
-              / (double) Math.max(1, estimate.rowCount());
+      double allRowCount =
+          measurements.getValue((statistics, source) ->
+              (double) statistics.getRowCount(source, estimate.sampledPattern()));
+      cost += rowCount * matchCost * allRowCount / (double) Math.max(1, estimate.rowCount());
     }
     double countingCost =
         (switchRowCount * seekCost + buildCost + input.rowCount() * Costs.HASH_PROBE)

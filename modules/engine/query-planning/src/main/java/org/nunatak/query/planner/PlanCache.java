@@ -81,6 +81,10 @@ public final class PlanCache {
     estimator = new QuadEstimator(query, quads, statistics, rowCountAdjuster);
   }
 
+  Statistics getStatistics() {
+    return statistics;
+  }
+
   /** Returns the triple patterns, in the order of the estimates of a plan. */
   List<Pattern.Quad> getQuads() {
     return quads;

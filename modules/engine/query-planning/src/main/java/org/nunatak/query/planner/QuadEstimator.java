@@ -262,7 +262,7 @@ final class QuadEstimator {
       isInLargeGraph = graphRowCount >= rowCount;
       rowCount = Math.min(rowCount, graphRowCount);
     }
-    return new QuadEstimate(rowCount, isHub ? pattern : general, -1, isInLargeGraph);
+    return new QuadEstimate(rowCount, isHub ? pattern : general, false, isInLargeGraph);
   }
 
   private QuadEstimate restrictEstimate(
@@ -285,7 +285,7 @@ final class QuadEstimator {
       return new QuadEstimate(
           Math.min((long) Math.ceil(subjects.length * fanout), estimate.rowCount()),
           estimate.sampledPattern(),
-          estimate.rowCount());
+          true);
     }
     if (path.getNextPosition() != ranges.position()) {
       return estimate;
@@ -301,6 +301,6 @@ final class QuadEstimator {
             ? source.estimateRowCount(path.order(), intervals)
             : statistics.predictRowCount(source, pattern, path, intervals, mayMeasure);
     return new QuadEstimate(
-        Math.min(rowCount, estimate.rowCount()), estimate.sampledPattern(), estimate.rowCount());
+        Math.min(rowCount, estimate.rowCount()), estimate.sampledPattern(), true);
   }
 }

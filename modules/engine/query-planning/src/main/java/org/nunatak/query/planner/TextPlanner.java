@@ -2,17 +2,22 @@ package org.nunatak.query.planner;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.nunatak.expression.ValueKeyRange;
 import org.nunatak.query.access.AccessPath;
+import org.nunatak.query.algebra.Costs;
 import org.nunatak.query.algebra.Pattern;
 import org.nunatak.query.algebra.Restriction;
 import org.nunatak.query.algebra.TextRestriction;
+import org.nunatak.query.algebra.ValueSearch;
 import org.nunatak.query.execution.Bindings;
 import org.nunatak.query.text.TextSearch;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.term.TermIds;
 
-/** Decides which text restrictions of a query are looked up in the text index. */
+/** Decides which tests of text and comparisons of a query are looked up in the text index. */
 public final class TextPlanner {
   /** A search reaches every lexicon range. A cheaper plan tests at most some 5,000 strings. */
   private static final double MIN_PLAN_NANOS = 800_000;
@@ -39,17 +44,29 @@ public final class TextPlanner {
     }
     List<Pattern.Quad> quads = plans.getQuads();
     int initialCount = bindings.textCandidates().size();
-    for (int index = 0; index < quads.size() && plan.totalCost() >= MIN_PLAN_NANOS; index++) {
+    for (int index = 0; index < quads.size(); index++) {
       Pattern.Quad quad = quads.get(index);
       long rowCount = plan.inputs().estimates().get(index).rowCount();
+      if (rowCount < MIN_PATTERN_ROW_COUNT || quad.restrictions().isEmpty()) {
+        continue;
+      }
       for (Restriction restriction : quad.restrictions()) {
         TextRestriction text = restriction.text();
         if (text != null
-            && rowCount >= MIN_PATTERN_ROW_COUNT
+            && plan.totalCost() >= MIN_PLAN_NANOS
             && canSeekTerms(quad, restriction.slot(), bindings)) {
           addCandidates(
               text, computeMatchLimit(plan, rowCount), bindings, search, snapshot.getAsLong());
         }
+      }
+      ValueSearch values = ValueSearch.findSearch(quad);
+      // The cost of a plan omits the decoding of minted values, so any scan of them counts.
+      if (values != null
+          && plan.totalCost() >= Math.min(MIN_PLAN_NANOS, (double) rowCount * Costs.SCAN_ROW)
+          && !bindings.textCandidates().containsKey(values.getIndex())
+          && canSeekTerms(quad, values.first().slot(), bindings)
+          && hasMintedValues(plan.inputs().estimates().get(index), plans, bindings)) {
+        addCandidates(values, computeMatchLimit(plan, rowCount), bindings, search, snapshot);
       }
     }
     return bindings.textCandidates().size() > initialCount;
@@ -78,6 +95,34 @@ public final class TextPlanner {
     if (termBounds != null && wordBounds != null) {
       bindings.textCandidates().put(text.index(), Longs.concat(termBounds, wordBounds));
     }
+  }
+
+  private static void addCandidates(
+      ValueSearch values,
+      int matchLimit,
+      Bindings bindings,
+      TextSearch search,
+      LongSupplier snapshot) {
+    ValueKeyRange range = values.findRange(bindings.constants(), bindings.terms());
+    long[] bounds =
+        range == null
+            ? null
+            : search.findValues(
+                range, matchLimit, snapshot.getAsLong(), bindings.terms().getDeadline());
+    if (bounds != null) {
+      bindings.textCandidates().put(values.getIndex(), bounds);
+    }
+  }
+
+  /** Key ranges serve the inline numbers and times. */
+  private static boolean hasMintedValues(
+      QuadEstimate estimate, PlanCache plans, Bindings bindings) {
+    long[] objects =
+        plans
+            .getStatistics()
+            .getSample(bindings.source(), estimate.sampledPattern(), Pattern.Quad.OBJECT);
+    return Arrays.stream(objects)
+        .anyMatch(id -> TermIds.isMinted(id) && ValueKeyRange.hasKeys(TermIds.getKind(id)));
   }
 
   private static boolean canSeekTerms(Pattern.Quad quad, int slot, Bindings bindings) {
