@@ -167,7 +167,7 @@ final class DataServices implements AutoCloseable {
     AdminRoutes adminRoutes =
         new AdminRoutes(
             adminService,
-            adminService.createUndoService(),
+            adminService.createUndoService(loadService.getScanServer()),
             changeResponses,
             new GraphExporter(gateway, graphScanner, outputOrder),
             timeResolver,

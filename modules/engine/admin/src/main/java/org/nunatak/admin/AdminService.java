@@ -1,5 +1,6 @@
 package org.nunatak.admin;
 
+import org.nunatak.load.scan.ScanServer;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -83,8 +84,8 @@ public final class AdminService implements AutoCloseable {
   }
 
   /** Registers a read, so every node must call it exactly once. */
-  public UndoService createUndoService() {
-    return new UndoService(reads, differenceReader, history, changeFeed, bulkWriters);
+  public UndoService createUndoService(ScanServer scanServer) {
+    return new UndoService(reads, differenceReader, history, changeFeed, bulkWriters, scanServer);
   }
 
   /** Opens the snapshot at {@code timestamp}, or the current one if it is empty. */

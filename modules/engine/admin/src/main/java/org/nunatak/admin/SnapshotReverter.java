@@ -1,5 +1,8 @@
 package org.nunatak.admin;
 
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.load.scan.GraphTransfers;
+import org.nunatak.load.scan.ScanServer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -23,8 +26,10 @@ final class SnapshotReverter {
 
   private final AdminReads reads;
   private final DifferenceReader differenceReader;
+  private final ScanServer scanServer;
 
-  SnapshotReverter(AdminReads reads, DifferenceReader differenceReader) {
+  SnapshotReverter(AdminReads reads, DifferenceReader differenceReader, ScanServer scanServer) {
+    this.scanServer = scanServer;
     this.reads = reads;
     this.differenceReader = differenceReader;
   }
@@ -41,17 +46,33 @@ final class SnapshotReverter {
       GraphAccess access,
       @Nullable DryRun dryRun,
       Deadline deadline) {
+    writer.setReadableGraphs(access.readable());
+    ChangeSelector selector =
+        new ChangeSelector(PatternSet.WILDCARD, PatternSet.WILDCARD, request.graphIds(), true);
+    ChangeTally tally = new ChangeTally();
+    GraphTransfers transfers = new GraphTransfers(scanServer);
+    // Unless this node must check or return each statement, the replicas read and sort them.
+    if (dryRun == null
+        && access.readable().includesAll()
+        && access.writable().includesAll()
+        && transfers.isSupported()) {
+      transfers.addReversion(
+          selector.listSpans(),
+          new GraphScanner.ChangeSelection(request.targetSnapshot(), request.graphIds()));
+      long timestamp = transfers.commitWith(writer, baseSnapshot, null, null, user, deadline);
+      tally.addCounts(transfers.getCounts());
+      return tally.getCounts(timestamp);
+    }
     GraphFilter filter =
         GraphFilter.create(access.readable(), reads.getGateway().getTermResolver(), deadline);
     ObjIntConsumer<long[]> writeCheck = access.createWriteCheck(reads.getGateway().getDictionary());
-    ChangeTally tally = new ChangeTally();
     if (dryRun != null) {
       dryRun.setSnapshot(baseSnapshot);
     }
     differenceReader.readDifferences(
         baseSnapshot,
         request.targetSnapshot(),
-        new ChangeSelector(PatternSet.WILDCARD, PatternSet.WILDCARD, request.graphIds(), true),
+selector,
         deadline,
         changes -> {
           long[] adds = filter.selectQuads(listQuads(changes, /* isRetraction= */ false));
@@ -68,7 +89,6 @@ final class SnapshotReverter {
             writer.retractQuads(retractions, retractions.length / WIDTH);
           }
         });
-    writer.setReadableGraphs(access.readable());
     return tally.getCounts(
         dryRun != null ? baseSnapshot : writer.commit(baseSnapshot, null, user, deadline));
   }

@@ -1,5 +1,6 @@
 package org.nunatak.admin;
 
+import org.nunatak.load.scan.ScanServer;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -30,13 +31,14 @@ public final class UndoService {
       DifferenceReader differenceReader,
       HistoryService history,
       ChangeFeed feed,
-      BulkWriters bulkWriters) {
+      BulkWriters bulkWriters,
+ScanServer scanServer) {
     this.history = history;
     this.feed = feed;
     retainedCommits = new RetainedCommits(reads);
     this.reads = reads;
     this.bulkWriters = bulkWriters;
-    reverter = new SnapshotReverter(reads, differenceReader);
+    reverter = new SnapshotReverter(reads, differenceReader, scanServer);
     undoer = new CommitUndoer(reads, bulkWriters);
   }
 

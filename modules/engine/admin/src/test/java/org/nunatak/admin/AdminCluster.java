@@ -1,5 +1,6 @@
 package org.nunatak.admin;
 
+import org.nunatak.runtime.WorkClass;
 import com.google.common.reflect.Reflection;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -211,6 +212,15 @@ final class AdminCluster implements AutoCloseable {
 
   AdminService getService() {
     return services.getFirst();
+  }
+
+  UndoService createUndoService() {
+    return getService().createUndoService(loadServices.getFirst().getScanServer());
+  }
+
+  /** Returns the background work that the loads of a node have done. */
+  long getLoadWorkNanos(int index) {
+    return nodes.getGateway(index).getBackgroundScheduler().getAccount(WorkClass.LOAD).getChargedNanos();
   }
 
   BackupService getBackupService() {

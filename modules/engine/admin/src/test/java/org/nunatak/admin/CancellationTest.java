@@ -38,8 +38,7 @@ class CancellationTest {
       ByteArrayOutputStream output = new ByteArrayOutputStream();
       backups.writeRestoreStream(1, true, output, _ -> {});
       byte[] stream = output.toByteArray();
-      AdminService service = cluster.getService();
-      UndoService undoService = service.createUndoService();
+      UndoService undoService = cluster.createUndoService();
       GraphSelection graphs = new GraphSelection(true, List.of("urn:graph"));
 
       cancelAtEachStep(

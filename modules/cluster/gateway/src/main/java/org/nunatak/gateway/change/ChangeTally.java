@@ -36,8 +36,12 @@ public final class ChangeTally {
     }
   }
 
+  public long getChangeCount() {
+    return addedCount + retractedCount;
+  }
+
   public boolean isEmpty() {
-    return addedCount + retractedCount == 0;
+    return getChangeCount() == 0;
   }
 
   public ChangeCounts getCounts(long timestamp) {

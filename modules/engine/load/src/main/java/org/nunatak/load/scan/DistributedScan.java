@@ -1,5 +1,6 @@
 package org.nunatak.load.scan;
 
+import org.nunatak.gateway.change.ChangeTally;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 
 /**
- * Passes all statements of some graphs to writers, for one session or update. Its own writer gets
+ * Passes the changes of a {@link ScanAction} to writers, for one session or update. Its own writer gets
  * the first ones. Workers on the replicas of the others take spans as they become free, and keep
  * their rows until a shuffle reads them. The loss of any worker fails it as a whole. Thread-safe.
  */
@@ -67,43 +68,42 @@ public final class DistributedScan implements AutoCloseable {
     gateway = server.writers.getGateway();
   }
 
-  /**
-   * Returns the number of statements. All calls must read the same pinned {@code snapshot}. Blocks.
-   */
-  public long scanGraphs(long[] graphIds, long snapshot, ScanAction action) {
+  /** Retracts graphs for a replacement, as {@link #scanSpans} does, and returns their size. */
+  public long retractGraphs(long[] graphIds, long snapshot) {
+    ChangeTally tally = new ChangeTally();
+    scanSpans(
+        server.scanner.planRequests(graphIds),
+        snapshot,
+        new ScanAction.Transfer(/* retracts= */ true, /* isReplacement= */ true, null),
+        tally);
+    return tally.getCounts(snapshot).retractedCount();
+  }
+
+  /** Empties {@code requests}. All calls must read the same pinned {@code snapshot}. Blocks. */
+  void scanSpans(Deque<List<Span>> requests, long snapshot, ScanAction action, ChangeTally tally) {
     if (isShared) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT, "the session's retractions are already being staged");
     }
-    Deque<List<Span>> requests = server.scanner.planRequests(graphIds);
-    LongAdder quadCount = new LongAdder();
     boolean isSmall = true;
     while (!requests.isEmpty()
         && (isSmall || gateway.getTransport().getClusterVersion().getActiveVersion() < 6)) {
       isSmall =
-          scanPageLocally(requests, snapshot, action, quadCount)
-              && quadCount.sum() < GraphScanner.PAGE_ROW_COUNT;
+          scanPageLocally(requests, snapshot, action, tally)
+              && tally.getChangeCount() < GraphScanner.PAGE_ROW_COUNT;
     }
-    scanOnReplicas(requests, snapshot, action, quadCount);
+    scanOnReplicas(requests, snapshot, action, tally);
     while (!requests.isEmpty()) {
-      scanPageLocally(requests, snapshot, action, quadCount);
+      scanPageLocally(requests, snapshot, action, tally);
     }
-    return quadCount.sum();
   }
 
   /** Returns whether the page has finished its request. */
   private boolean scanPageLocally(
-      Deque<List<Span>> requests, long snapshot, ScanAction action, LongAdder quadCount) {
+      Deque<List<Span>> requests, long snapshot, ScanAction action, ChangeTally tally) {
     return !requests.addAll(
-        server.scanner.scanPage(
-            requests.remove(),
-            snapshot,
-            deadline,
-            quads -> {
-              action.writeQuads(quads, writer);
-              addBlankQuads(quads);
-              quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
-            }));
+        server.writePage(
+            action, requests.remove(), snapshot, deadline, writer, tally, this::addBlankQuads));
   }
 
   private void addBlankQuads(long[] quads) {
@@ -126,7 +126,7 @@ public final class DistributedScan implements AutoCloseable {
 
   /** Leaves the requests that no healthy replica can take. */
   private void scanOnReplicas(
-      Deque<List<Span>> requests, long snapshot, ScanAction action, LongAdder quadCount) {
+      Deque<List<Span>> requests, long snapshot, ScanAction action, ChangeTally tally) {
     RangeMap rangeMap = gateway.getClusterState().getRangeMap();
     Function<List<Span>, List<Long>> findVoters =
         request ->
@@ -155,8 +155,8 @@ public final class DistributedScan implements AutoCloseable {
                     request != null;
                     request = requestSource.get()) {
                   ScanServer.ScanResult result = scanOnNode(nodeId, request, snapshot, action);
-                  quadCount.add(result.quadCount());
                   synchronized (requests) {
+                    tally.addCounts(result.counts());
                     requests.addAll(result.remainingRequests());
                   }
                 }

@@ -1,5 +1,10 @@
 package org.nunatak.load.scan;
 
+import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.change.ChangeTally;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.Span;
+import java.util.Deque;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The large graphs that one update copies or retracts as a whole. Their replicas read and sort them
+ * The large graphs that one update copies, retracts or reverts as a whole. Their replicas read and sort them
  * when it commits, and a shuffle merges those rows with its other changes. If a replica fails
  * meanwhile, the update's own node reads the graphs. Not thread-safe.
  */
@@ -38,13 +43,17 @@ public final class GraphTransfers {
   /** A graph in this many ranges fills at least one. */
   private static final int MIN_RANGE_COUNT = 3;
 
-  private record Transfer(long sourceId, ScanAction action) {}
+  private record Transfer(List<Span> spans, ScanAction action) {}
+
+  @FunctionalInterface
+  private interface RequestScanner {
+    void scanRequests(Deque<List<Span>> requests, ScanAction action, ChangeTally tally);
+  }
 
   private final ScanServer server;
   private final Gateway gateway;
   private final List<Transfer> transfers = new ArrayList<>();
-  private long addedCount;
-  private long retractedCount;
+  private ChangeCounts counts = new ChangeTally().getCounts(0);
   private boolean isStaged;
 
   public GraphTransfers(ScanServer server) {
@@ -52,10 +61,13 @@ public final class GraphTransfers {
     gateway = server.writers.getGateway();
   }
 
+  public boolean isSupported() {
+    return gateway.getTransport().getClusterVersion().getActiveVersion() >= 6;
+  }
+
   /** Returns whether the named graph {@code graphId} should be read on its replicas. */
   public boolean isLargeGraph(long graphId) {
-    return gateway.getTransport().getClusterVersion().getActiveVersion() >= 6
-        && server.scanner.planRequests(new long[] {graphId}).size() >= MIN_RANGE_COUNT;
+    return isSupported() && server.scanner.planRequests(new long[] {graphId}).size() >= MIN_RANGE_COUNT;
   }
 
   /**
@@ -65,20 +77,25 @@ public final class GraphTransfers {
   public void addTransfer(long sourceId, @Nullable Long destinationId, boolean retracts) {
     transfers.add(
         new Transfer(
-            sourceId, new ScanAction(retracts, /* isReplacement= */ false, destinationId)));
+            GraphScanner.listSpans(new long[] {sourceId}),
+            new ScanAction.Transfer(retracts, /* isReplacement= */ false, destinationId)));
+  }
+
+  /**
+   * Inverts the changes of {@code selection} in the sorted {@code spans} of one index order. The
+   * caller checks the permissions.
+   */
+  public void addReversion(List<Span> spans, GraphScanner.ChangeSelection selection) {
+    transfers.add(new Transfer(spans, new ScanAction.Reversion(selection)));
   }
 
   public boolean isEmpty() {
     return transfers.isEmpty();
   }
 
-  /** Returns the number of statements that the commit has copied. */
-  public long getAddedCount() {
-    return addedCount;
-  }
-
-  public long getRetractedCount() {
-    return retractedCount;
+  /** Returns the changes that the transfers have given to the commit, without its timestamp. */
+  public ChangeCounts getCounts() {
+    return counts;
   }
 
   /** Like {@link BulkWriter#commit}, with the transfers as of the pinned {@code snapshot}. */
@@ -92,8 +109,7 @@ public final class GraphTransfers {
     CompletableFuture<Void> end = new CompletableFuture<>();
     try (DistributedScan scan = new DistributedScan(server, writer, null)) {
       Thread.startVirtualThread(() -> pollWorkers(scan, deadline, end));
-      scanSources(transfer ->
-          scan.scanGraphs(new long[] {transfer.sourceId()}, snapshot, transfer.action()));
+      scanSources((requests, action, tally) -> scan.scanSpans(requests, snapshot, action, tally));
       KeySampler sampler = new KeySampler();
       sampler.addSamples(scan.finishSorting());
       sampler.addSamples(writer.finishSorting());
@@ -119,32 +135,21 @@ public final class GraphTransfers {
       end.complete(null);
     }
     // The writer merges the rows that it gets a second time.
-    scanSources(transfer -> scanLocally(transfer, writer, snapshot, deadline));
+    scanSources((requests, action, tally) -> {
+      while (!requests.isEmpty()) {
+        requests.addAll(
+            server.writePage(action, requests.remove(), snapshot, deadline, writer, tally, _ -> {}));
+      }
+    });
     return writer.commit(snapshot, reads, key, user, deadline);
   }
 
-  /** {@code scanner} returns the number of statements. */
-  private void scanSources(ToLongFunction<Transfer> scanner) {
-    addedCount = 0;
-    retractedCount = 0;
+  private void scanSources(RequestScanner scanner) {
+    ChangeTally tally = new ChangeTally();
     for (Transfer transfer : transfers) {
-      long quadCount = scanner.applyAsLong(transfer);
-      addedCount += transfer.action().destinationId() == null ? 0 : quadCount;
-      retractedCount += transfer.action().retracts() ? quadCount : 0;
+      scanner.scanRequests(server.scanner.planRequests(transfer.spans()), transfer.action(), tally);
     }
-  }
-
-  private long scanLocally(Transfer transfer, BulkWriter writer, long snapshot, Deadline deadline) {
-    LongAdder quadCount = new LongAdder();
-    server.scanner.scanGraphs(
-        new long[] {transfer.sourceId()},
-        snapshot,
-        deadline,
-        quads -> {
-          transfer.action().writeQuads(quads, writer);
-          quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
-        });
-    return quadCount.sum();
+    counts = tally.getCounts(0);
   }
 
   /**
@@ -190,12 +195,7 @@ public final class GraphTransfers {
 
   private long[] listAddScope(BulkWriter writer) {
     PatternSet scope = PatternSet.createScope().addPatterns(writer.listAddScope());
-    for (Transfer transfer : transfers) {
-      Long destinationId = transfer.action().destinationId();
-      if (destinationId != null) {
-        scope.addPatterns(createGraphPattern(destinationId));
-      }
-    }
+    transfers.forEach(transfer -> scope.addPatterns(transfer.action().listAddScope()));
     return scope.toArray();
   }
 

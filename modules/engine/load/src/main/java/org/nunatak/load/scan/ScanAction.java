@@ -1,33 +1,99 @@
 package org.nunatak.load.scan;
 
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.Span;
+import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
 
-/**
- * What a writer does with each statement of a scanned graph.
- *
- * @param isReplacement see {@link BulkWriter#markReplacement}
- * @param destinationId the graph that gets a copy, if any
- */
-public record ScanAction(boolean retracts, boolean isReplacement, @Nullable Long destinationId) {
-  public static final ScanAction REPLACE = new ScanAction(true, true, null);
+/** The changes that a scan derives from the statements of some spans. */
+public sealed interface ScanAction {
+  /** Returns whether a writer of the changes needs {@code markReplacement}. */
+  boolean isReplacement();
 
-  private static final int WIDTH = IndexOrder.COLUMN_COUNT;
+  /** Returns patterns, as in a {@link PatternSet}, that cover the added statements. */
+  long[] listAddScope();
 
-  void writeQuads(long[] quads, BulkWriter writer) {
-    if (isReplacement) {
-      writer.markReplacement();
+  /**
+   * Passes the quads to add and to retract for the first statements of {@code request} to {@code
+   * consumer}, and returns the requests for the others. Blocks.
+   */
+  List<List<Span>> scanPage(
+      GraphScanner scanner,
+      List<Span> request,
+      long snapshot,
+      Deadline deadline,
+      BiConsumer<long[], long[]> consumer);
+
+  /** Copies each statement to the graph {@code destinationId}, if any, and may retract it. */
+  record Transfer(boolean retracts, boolean isReplacement, @Nullable Long destinationId)
+      implements ScanAction {
+    @Override
+    public long[] listAddScope() {
+      return destinationId == null ? new long[0] : GraphTransfers.createGraphPattern(destinationId);
     }
-    if (retracts) {
-      writer.retractQuads(quads, quads.length / WIDTH);
+
+    @Override
+    public List<List<Span>> scanPage(
+        GraphScanner scanner,
+        List<Span> request,
+        long snapshot,
+        Deadline deadline,
+        BiConsumer<long[], long[]> consumer) {
+      return scanner.scanPage(
+          request,
+          snapshot,
+          deadline,
+          quads -> consumer.accept(copyQuads(quads), retracts ? quads : new long[0]));
     }
-    if (destinationId != null) {
-      long[] copies = quads.clone();
-      for (int cell = WIDTH - 1; cell < copies.length; cell += WIDTH) {
-        copies[cell] = destinationId;
+
+    private long[] copyQuads(long[] quads) {
+      if (destinationId == null) {
+        return new long[0];
       }
-      writer.addQuads(copies, copies.length / WIDTH);
+      long[] copies = quads.clone();
+      for (int cell = 0; cell < copies.length; cell += IndexOrder.COLUMN_COUNT) {
+        copies[cell + IndexOrder.COLUMN_COUNT - 1] = destinationId;
+      }
+      return copies;
+    }
+  }
+
+  /** Inverts the net changes that {@code selection} names. */
+  record Reversion(GraphScanner.ChangeSelection selection) implements ScanAction {
+    @Override
+    public boolean isReplacement() {
+      return false;
+    }
+
+    @Override
+    public long[] listAddScope() {
+      if (selection.graphIds() == null) {
+        return PatternSet.createUniversalPattern();
+      }
+      PatternSet scope = PatternSet.createScope();
+      for (long graphId : selection.graphIds()) {
+        scope.addPatterns(GraphTransfers.createGraphPattern(graphId));
+      }
+      return scope.toArray();
+    }
+
+    @Override
+    public List<List<Span>> scanPage(
+        GraphScanner scanner,
+        List<Span> request,
+        long snapshot,
+        Deadline deadline,
+        BiConsumer<long[], long[]> consumer) {
+      return scanner.scanChangePage(
+          request,
+          snapshot,
+          selection,
+          deadline,
+          (adds, retractions) -> consumer.accept(retractions, adds));
     }
   }
 }

@@ -1,5 +1,8 @@
 package org.nunatak.load.scan;
 
+import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.change.ChangeTally;
+import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -50,7 +53,7 @@ public final class ScanServer implements AutoCloseable {
       ScanAction action,
       boolean returnsBlankQuads) {}
 
-  record ScanResult(long quadCount, long[] blankQuads, List<List<Span>> remainingRequests) {}
+  record ScanResult(ChangeCounts counts, long[] blankQuads, List<List<Span>> remainingRequests) {}
 
   record Samples(List<KeySample> samples) {}
 
@@ -145,26 +148,58 @@ public final class ScanServer implements AutoCloseable {
   private ScanResult scanSpans(Scan scan) {
     BulkWriter writer = getWorker(scan.workerId()).writer;
     Deadline scanEnd = new Deadline(SCAN_DURATION);
-    LongAdder quadCount = new LongAdder();
+    ChangeTally tally = new ChangeTally();
     LongArrayList blankQuads = new LongArrayList();
     Deque<List<Span>> requests = new ArrayDeque<>(List.of(scan.spans()));
     do {
       requests.addAll(
-          scanner.scanPage(
+          writePage(
+              scan.action(),
               requests.remove(),
               scan.snapshot(),
               Deadline.createUnlimited(),
-              quads -> {
-                scan.action().writeQuads(quads, writer);
-                quadCount.add(quads.length / IndexOrder.COLUMN_COUNT);
+              writer,
+              tally,
+              retractions -> {
                 if (scan.returnsBlankQuads()) {
-                  BlankQuadBuffer.selectBlankQuads(quads, blankQuads);
+                  BlankQuadBuffer.selectBlankQuads(retractions, blankQuads);
                 }
               }));
     } while (!requests.isEmpty()
         && !scanEnd.hasPassed()
         && blankQuads.size() < MAX_BLANK_CELL_COUNT);
-    return new ScanResult(quadCount.sum(), blankQuads.toLongArray(), List.copyOf(requests));
+    return new ScanResult(tally.getCounts(0), blankQuads.toLongArray(), List.copyOf(requests));
+  }
+
+  /**
+   * Writes and counts the changes of one {@link ScanAction#scanPage}, and returns the remaining
+   * requests.
+   */
+  List<List<Span>> writePage(
+      ScanAction action,
+      List<Span> request,
+      long snapshot,
+      Deadline deadline,
+      BulkWriter writer,
+      ChangeTally tally,
+      Consumer<long[]> retractionListener) {
+    if (action.isReplacement()) {
+      writer.markReplacement();
+    }
+    return action.scanPage(
+        scanner,
+        request,
+        snapshot,
+        deadline,
+        (adds, retractions) -> {
+          writer.retractQuads(retractions, retractions.length / IndexOrder.COLUMN_COUNT);
+          if (adds.length > 0) {
+            writer.addQuads(adds, adds.length / IndexOrder.COLUMN_COUNT);
+          }
+          tally.addQuads(adds, /* areRetractions= */ false);
+          tally.addQuads(retractions, /* areRetractions= */ true);
+          retractionListener.accept(retractions);
+        });
   }
 
   private Empty closeWorker(long workerId) {

@@ -302,7 +302,7 @@ final class LoadSession implements AutoCloseable {
     synchronized (this) {
       clearedGraphIds.addAll(LongArrayList.wrap(graphIds));
     }
-    return retraction.scanGraphs(graphIds, getBaseSnapshot(), ScanAction.REPLACE);
+    return retraction.retractGraphs(graphIds, getBaseSnapshot());
   }
 
   private CompletableFuture<Snapshot> openSnapshot(long timestamp) {

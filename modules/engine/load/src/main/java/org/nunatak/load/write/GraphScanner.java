@@ -1,5 +1,12 @@
 package org.nunatak.load.write;
 
+import org.nunatak.storage.read.SegmentReader;
+import org.nunatak.storage.read.StoreView;
+import org.nunatak.gateway.read.QuadPages;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Function;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,7 +34,7 @@ import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StatementCursor;
 
-/** Reads all statements of some graphs from the cluster, a page at a time. */
+/** Reads all statements of some graphs, or their changes, from the cluster, a page at a time. */
 public final class GraphScanner implements AutoCloseable {
   private static final int WIDTH = IndexOrder.COLUMN_COUNT;
   public static final int PAGE_ROW_COUNT = 1 << 15;
@@ -37,11 +44,19 @@ public final class GraphScanner implements AutoCloseable {
   /** The first rows of some spans as quads, and the parts of the spans that follow them. */
   record Page(long[] quads, List<Span> remainingSpans) {}
 
+  /**
+   * The net changes after a pinned snapshot.
+   *
+   * @param graphIds in ascending order, or null for all graphs
+   */
+  public record ChangeSelection(long earlierSnapshot, long @Nullable [] graphIds) {}
+
   private final Gateway gateway;
   private final ExecutorService executor = LoadThreads.createPool("load-scan-", 2);
   private final RangeReader.Operation<Empty, Page> pageRead;
+  private final RangeReader.Operation<ChangeSelection, QuadPages.Page> changeRead;
 
-  /** Registers its read, so every node must create exactly one. */
+  /** Registers its reads, so every node must create exactly one. */
   public GraphScanner(Gateway gateway) {
     this.gateway = gateway;
     pageRead =
@@ -51,6 +66,13 @@ public final class GraphScanner implements AutoCloseable {
                 RpcMethod.ofBulk("load.scanGraph", Empty.class, Page.class),
                 executor,
                 (read, spans, _) -> readPage(read, spans));
+    changeRead =
+        gateway
+            .getRangeReader()
+            .register(
+                RpcMethod.ofBulk("load.scanChanges", ChangeSelection.class, QuadPages.Page.class),
+                executor,
+                GraphScanner::readChangePage);
   }
 
   /** Passes the quads of {@code graphIds}, which ascend, to {@code consumer}. Blocks. */
@@ -68,14 +90,21 @@ public final class GraphScanner implements AutoCloseable {
 
   /** Returns the spans of {@code graphIds}, which ascend, in groups that each lie in one range. */
   public Deque<List<Span>> planRequests(long[] graphIds) {
-    List<Span> spans =
-        Arrays.stream(graphIds)
-            .mapToObj(graphId ->
-                graphId == IndexOrder.DEFAULT_GRAPH
-                    ? Span.ofAll(Keyspace.SPO)
-                    : Span.of(
-                        Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0)))
-            .toList();
+    return planRequests(listSpans(graphIds));
+  }
+
+  /** Returns the spans that {@link #scanPage} reads for {@code graphIds}. */
+  public static List<Span> listSpans(long[] graphIds) {
+    return Arrays.stream(graphIds)
+        .mapToObj(graphId ->
+            graphId == IndexOrder.DEFAULT_GRAPH
+                ? Span.ofAll(Keyspace.SPO)
+                : Span.of(Keyspace.GSPO, new Key(graphId, 0, 0, 0), new Key(graphId + 1, 0, 0, 0)))
+        .toList();
+  }
+
+  /** Like the other form, for sorted and disjoint {@code spans}. */
+  public Deque<List<Span>> planRequests(List<Span> spans) {
     RangeMap rangeMap = gateway.getClusterState().getRangeMap();
     Map<Span, List<Span>> spansByRange = new LinkedHashMap<>();
     for (Span span : spans) {
@@ -99,23 +128,99 @@ public final class GraphScanner implements AutoCloseable {
    */
   public List<List<Span>> scanPage(
       List<Span> request, long snapshot, Deadline deadline, Consumer<long[]> consumer) {
+    return readPages(
+        pageRead,
+        Empty.INSTANCE,
+        request,
+        snapshot,
+        deadline,
+        page -> {
+          consumer.accept(page.quads());
+          return page.remainingSpans();
+        });
+  }
+
+  /**
+   * Like {@link #scanPage}, for the added and the retracted quads of {@code selection}. Needs cluster
+   * version 6.
+   */
+  public List<List<Span>> scanChangePage(
+      List<Span> request,
+      long snapshot,
+      ChangeSelection selection,
+      Deadline deadline,
+      BiConsumer<long[], long[]> consumer) {
+    return readPages(
+        changeRead,
+        selection,
+        request,
+        snapshot,
+        deadline,
+        page -> {
+          consumer.accept(page.adds(), page.retractions());
+          return page.remainingSpans();
+        });
+  }
+
+  /** {@code pageHandler} returns the spans that follow a page. */
+  private <Q, R> List<List<Span>> readPages(
+      RangeReader.Operation<Q, R> operation,
+      Q query,
+      List<Span> request,
+      long snapshot,
+      Deadline deadline,
+      Function<R, List<Span>> pageHandler) {
     deadline.checkActive();
     List<Span> requestedSpans = List.copyOf(request);
-    CompletableFuture<List<RangeReader.Part<Page>>> parts =
+    CompletableFuture<List<RangeReader.Part<R>>> parts =
         gateway
             .getRetrier()
             .retryAsync(
                 RetryPolicy.BULK,
                 deadline,
-                () -> pageRead.read(snapshot, requestedSpans, _ -> Empty.INSTANCE, PAGE_TIMEOUT));
-    List<List<Span>> remainingRequests = new ArrayList<>();
-    for (RangeReader.Part<Page> part : Futures.await(parts, deadline)) {
-      consumer.accept(part.response().quads());
-      if (!part.response().remainingSpans().isEmpty()) {
-        remainingRequests.add(part.response().remainingSpans());
+                () -> operation.read(snapshot, requestedSpans, _ -> query, PAGE_TIMEOUT));
+    return Futures.await(parts, deadline).stream()
+        .map(part -> pageHandler.apply(part.response()))
+        .filter(remainingSpans -> !remainingSpans.isEmpty())
+        .toList();
+  }
+
+  private static QuadPages.Page readChangePage(
+      LocalRead read, List<Span> spans, ChangeSelection selection) {
+    IndexOrder order = spans.getFirst().keyspace().getOrder();
+    long[] graphIds = selection.graphIds();
+    LongArrayList adds = new LongArrayList();
+    LongArrayList retractions = new LongArrayList();
+    long[] quad = new long[WIDTH];
+    Deque<Span> remainingSpans = new ArrayDeque<>(spans);
+    boolean isFull = false;
+    while (!isFull && !remainingSpans.isEmpty()) {
+      Span span = remainingSpans.remove();
+      StoreView.VersionChunk chunk =
+          read.getView()
+              .exportDifferences(
+                  order,
+                  span.interval(),
+                  selection.earlierSnapshot(),
+                  read.getTimestamp(),
+                  PAGE_ROW_COUNT);
+      for (SegmentReader reader = new SegmentReader(chunk.data()); reader.next(); ) {
+        for (int column = 0; column < WIDTH; column++) {
+          quad[order.getQuadColumn(column)] = reader.getColumn(column);
+        }
+        if (graphIds == null || Arrays.binarySearch(graphIds, quad[WIDTH - 1]) >= 0) {
+          LongArrayList quads = reader.isRetraction() ? retractions : adds;
+          quads.addElements(quads.size(), quad);
+        }
+      }
+      isFull = adds.size() + retractions.size() >= PAGE_ROW_COUNT * WIDTH;
+      if (chunk.end().compareTo(span.getEnd()) < 0) {
+        remainingSpans.addFirst(Span.of(span.keyspace(), chunk.end(), span.getEnd()));
+        isFull = true;
       }
     }
-    return remainingRequests;
+    return new QuadPages.Page(
+        adds.toLongArray(), retractions.toLongArray(), List.copyOf(remainingSpans));
   }
 
   /** Of the subject order, it returns only the default graph. */

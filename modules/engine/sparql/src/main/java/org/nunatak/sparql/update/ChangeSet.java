@@ -264,12 +264,12 @@ final class ChangeSet implements AutoCloseable {
 
   /** Returns the number of added quads, including repeated ones. */
   long getAddedCount() {
-    return addedCount + (transfers == null ? 0 : transfers.getAddedCount());
+    return addedCount + (transfers == null ? 0 : transfers.getCounts().addedCount());
   }
 
   /** Returns the number of retracted quads, including repeated ones. */
   long getRetractedCount() {
-    return retractedCount + (transfers == null ? 0 : transfers.getRetractedCount());
+    return retractedCount + (transfers == null ? 0 : transfers.getCounts().retractedCount());
   }
 
   /** Returns the changes that later operations need, or null if there is none. */
