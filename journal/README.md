@@ -119,6 +119,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 
 - [Bulk loads](bulk-load.md)
 - [Merging a load once](load-shuffle.md)
+- [Where a load's CPU time and bytes go](load-costs.md)
 - [Loads from shared storage](load-jobs.md)
 - [The pace of a load, and its spread over the nodes](load-pacing.md)
 - [Loading 12 billion triples in steps](stepped-loads.md)

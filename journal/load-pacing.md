@@ -39,6 +39,8 @@ The price is up to two more runs without filters, and so two more seeks, in the 
 
 ## At full size, and what remains
 
+[The next entry](load-costs.md) replaces the preference for the endpoint and the avoidance of slow nodes, and diagnoses the last row.
+
 Beside the working day on 48 machines, the night of 600 million took 143 s, in one run: 82 s of parsing, 22 s in which no load thread worked, 31 s of the shuffle, and the commit.
 The p99 of queries was 120 to 160 ms during parsing, and 55 to 75 ms afterwards.
 

@@ -113,4 +113,4 @@ One `MOVE` got 409 after its client had abandoned three attempts with the same k
 | Less temporary space | The runs, 9 bytes per triple in compact blocks and 12 in plain ones, stay until the shuffle ends, since another attempt needs them, also after a change of the leader. If a shuffle outlasted its group, it could stage one order at a time, SPO last, and delete the runs of each finished order |
 | Disks of different sizes | The scatter evens out bytes, not free space. `StatementBalance` would need a weight per node |
 | A lexicon replica on a slow host | Staging waits for every replica that is not suspected and has no slow disk |
-| `revert`, `PUT`, the default graph, and graph operations after the first of a request | They still sort on one node. `revert` needs a `ScanAction` over differences |
+| `PUT`, the default graph, and graph operations after the first of a request | They still sort on one node |

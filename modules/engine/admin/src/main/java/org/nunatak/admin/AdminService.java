@@ -1,6 +1,5 @@
 package org.nunatak.admin;
 
-import org.nunatak.load.scan.ScanServer;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -10,6 +9,7 @@ import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.dictionary.RequestDictionary;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.protocol.Keyspace;

@@ -1,8 +1,5 @@
 package org.nunatak.admin;
 
-import org.nunatak.load.write.GraphScanner;
-import org.nunatak.load.scan.GraphTransfers;
-import org.nunatak.load.scan.ScanServer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -12,7 +9,10 @@ import org.nunatak.gateway.access.GraphFilter;
 import org.nunatak.gateway.change.ChangeCounts;
 import org.nunatak.gateway.change.ChangeTally;
 import org.nunatak.gateway.change.DryRun;
+import org.nunatak.load.scan.GraphTransfers;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.storage.key.IndexOrder;
@@ -72,7 +72,7 @@ final class SnapshotReverter {
     differenceReader.readDifferences(
         baseSnapshot,
         request.targetSnapshot(),
-selector,
+        selector,
         deadline,
         changes -> {
           long[] adds = filter.selectQuads(listQuads(changes, /* isRetraction= */ false));

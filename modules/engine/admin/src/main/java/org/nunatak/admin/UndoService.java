@@ -1,6 +1,5 @@
 package org.nunatak.admin;
 
-import org.nunatak.load.scan.ScanServer;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.change.ChangeCounts;
 import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.runtime.Deadline;
@@ -32,7 +32,7 @@ public final class UndoService {
       HistoryService history,
       ChangeFeed feed,
       BulkWriters bulkWriters,
-ScanServer scanServer) {
+      ScanServer scanServer) {
     this.history = history;
     this.feed = feed;
     retainedCommits = new RetainedCommits(reads);

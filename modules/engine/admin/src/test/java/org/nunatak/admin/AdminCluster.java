@@ -1,6 +1,5 @@
 package org.nunatak.admin;
 
-import org.nunatak.runtime.WorkClass;
 import com.google.common.reflect.Reflection;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -50,6 +49,7 @@ import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 
@@ -220,7 +220,11 @@ final class AdminCluster implements AutoCloseable {
 
   /** Returns the background work that the loads of a node have done. */
   long getLoadWorkNanos(int index) {
-    return nodes.getGateway(index).getBackgroundScheduler().getAccount(WorkClass.LOAD).getChargedNanos();
+    return nodes
+        .getGateway(index)
+        .getBackgroundScheduler()
+        .getAccount(WorkClass.LOAD)
+        .getChargedNanos();
   }
 
   BackupService getBackupService() {

@@ -1,6 +1,5 @@
 package org.nunatak.admin;
 
-import org.nunatak.gateway.access.GraphAccess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.change.ChangeCounts;
 import org.nunatak.runtime.Deadline;
 
@@ -50,7 +50,8 @@ class LargeRevertTest {
       assertThat(counts.retractedCount()).isEqualTo((long) LOADED_SUBJECT_COUNT * quadsPerSubject);
       assertThat(counts.graphs()).hasSize(selectsGraph ? 1 : 2);
       assertThat(exportLines(cluster).equals(expected)).isTrue();
-      assertThat(cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2)).isGreaterThan(workNanos);
+      assertThat(cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2))
+          .isGreaterThan(workNanos);
     }
   }
 

@@ -1,6 +1,5 @@
 package org.nunatak.load.scan;
 
-import org.nunatak.gateway.change.ChangeTally;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,12 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.change.ChangeTally;
 import org.nunatak.load.blank.BlankQuadBuffer;
 import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.NodeCalls;
@@ -34,9 +33,10 @@ import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 
 /**
- * Passes the changes of a {@link ScanAction} to writers, for one session or update. Its own writer gets
- * the first ones. Workers on the replicas of the others take spans as they become free, and keep
- * their rows until a shuffle reads them. The loss of any worker fails it as a whole. Thread-safe.
+ * Passes the changes of a {@link ScanAction} to writers, for one session or update. Its own writer
+ * gets the first ones. Workers on the replicas of the others take spans as they become free, and
+ * keep their rows until a shuffle reads them. The loss of any worker fails it as a whole.
+ * Thread-safe.
  */
 public final class DistributedScan implements AutoCloseable {
   private static final int REQUESTS_PER_WORKER = 3;

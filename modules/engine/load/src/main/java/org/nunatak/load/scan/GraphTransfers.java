@@ -1,40 +1,37 @@
 package org.nunatak.load.scan;
 
-import org.nunatak.gateway.change.ChangeCounts;
-import org.nunatak.gateway.change.ChangeTally;
-import org.nunatak.load.write.GraphScanner;
-import org.nunatak.protocol.Span;
-import java.util.Deque;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.change.ChangeTally;
 import org.nunatak.gateway.commit.ReadSet;
 import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
 import org.nunatak.load.protocol.LoadSummary;
 import org.nunatak.load.shuffle.SharedRuns;
 import org.nunatak.load.shuffle.Shuffle;
 import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.GraphScanner;
 import org.nunatak.load.write.KeySampler;
 import org.nunatak.protocol.IdempotencyKey;
 import org.nunatak.protocol.PatternSet;
+import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.storage.key.IndexOrder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The large graphs that one update copies, retracts or reverts as a whole. Their replicas read and sort them
- * when it commits, and a shuffle merges those rows with its other changes. If a replica fails
- * meanwhile, the update's own node reads the graphs. Not thread-safe.
+ * The large graphs that one update copies, retracts or reverts as a whole. Their replicas read and
+ * sort them when it commits, and a shuffle merges those rows with its other changes. If a replica
+ * fails meanwhile, the update's own node reads the graphs. Not thread-safe.
  */
 public final class GraphTransfers {
   private static final Logger LOGGER = LoggerFactory.getLogger(GraphTransfers.class);
@@ -67,7 +64,8 @@ public final class GraphTransfers {
 
   /** Returns whether the named graph {@code graphId} should be read on its replicas. */
   public boolean isLargeGraph(long graphId) {
-    return isSupported() && server.scanner.planRequests(new long[] {graphId}).size() >= MIN_RANGE_COUNT;
+    return isSupported()
+        && server.scanner.planRequests(new long[] {graphId}).size() >= MIN_RANGE_COUNT;
   }
 
   /**
@@ -138,7 +136,8 @@ public final class GraphTransfers {
     scanSources((requests, action, tally) -> {
       while (!requests.isEmpty()) {
         requests.addAll(
-            server.writePage(action, requests.remove(), snapshot, deadline, writer, tally, _ -> {}));
+            server.writePage(
+                action, requests.remove(), snapshot, deadline, writer, tally, _ -> {}));
       }
     });
     return writer.commit(snapshot, reads, key, user, deadline);

@@ -1,8 +1,5 @@
 package org.nunatak.load.scan;
 
-import org.nunatak.gateway.change.ChangeCounts;
-import org.nunatak.gateway.change.ChangeTally;
-import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,9 +9,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.change.ChangeTally;
 import org.nunatak.load.blank.BlankQuadBuffer;
 import org.nunatak.load.protocol.LoadSummary;
 import org.nunatak.load.shuffle.SharedRuns;

@@ -36,7 +36,6 @@ import org.nunatak.load.protocol.LoadMethods.SessionProgress;
 import org.nunatak.load.protocol.LoadSummary;
 import org.nunatak.load.protocol.TextDigest;
 import org.nunatak.load.scan.DistributedScan;
-import org.nunatak.load.scan.ScanAction;
 import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.service.LoadEnvelopes.StagedSegments;
 import org.nunatak.load.shuffle.SharedRuns;

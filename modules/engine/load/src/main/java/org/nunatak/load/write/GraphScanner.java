@@ -1,13 +1,7 @@
 package org.nunatak.load.write;
 
-import org.nunatak.storage.read.SegmentReader;
-import org.nunatak.storage.read.StoreView;
-import org.nunatak.gateway.read.QuadPages;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,8 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.read.QuadPages;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
@@ -32,7 +30,9 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
+import org.nunatak.storage.read.SegmentReader;
 import org.nunatak.storage.read.StatementCursor;
+import org.nunatak.storage.read.StoreView;
 
 /** Reads all statements of some graphs, or their changes, from the cluster, a page at a time. */
 public final class GraphScanner implements AutoCloseable {
@@ -141,8 +141,8 @@ public final class GraphScanner implements AutoCloseable {
   }
 
   /**
-   * Like {@link #scanPage}, for the added and the retracted quads of {@code selection}. Needs cluster
-   * version 6.
+   * Like {@link #scanPage}, for the added and the retracted quads of {@code selection}. Needs
+   * cluster version 6.
    */
   public List<List<Span>> scanChangePage(
       List<Span> request,
