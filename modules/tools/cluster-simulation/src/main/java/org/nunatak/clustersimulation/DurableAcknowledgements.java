@@ -197,7 +197,11 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
     try (RecoveredReplica recovered =
         RecoveredReplica.recoverReplica(member, context.scenario(), timestamp)) {
       LocalRead read = recovered.read();
-      boolean isReplayable = recovered.isInLocalLog(read.getTimestamp() + 1, id, timestamp);
+      // A new log voter may have the change both in its log and as a tentative entry.
+      boolean needsNoTentativeEntries =
+          recovered.isInLocalLog(recovered.committedPosition() + 1, id, timestamp);
+      boolean isReplayable =
+          needsNoTentativeEntries || recovered.isInLocalLog(read.getTimestamp() + 1, id, timestamp);
       ClusterState state = recovered.replica().getClusterState();
       SpanSet gaps =
           state.getNodes().isEmpty()
@@ -210,7 +214,7 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
               .toList();
       return new NodeResult(
           missingProbes,
-          recovered.committedPosition() < timestamp && read.getTimestamp() >= timestamp);
+          recovered.committedPosition() < timestamp && read.getTimestamp() >= timestamp && !needsNoTentativeEntries);
     }
   }
 }
