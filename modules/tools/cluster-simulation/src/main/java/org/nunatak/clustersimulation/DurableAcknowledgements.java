@@ -214,7 +214,9 @@ final class DurableAcknowledgements implements TappedTransport.ResponseListener 
               .toList();
       return new NodeResult(
           missingProbes,
-          recovered.committedPosition() < timestamp && read.getTimestamp() >= timestamp && !needsNoTentativeEntries);
+          recovered.committedPosition() < timestamp
+              && read.getTimestamp() >= timestamp
+              && !needsNoTentativeEntries);
     }
   }
 }

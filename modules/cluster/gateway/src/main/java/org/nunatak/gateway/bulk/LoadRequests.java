@@ -87,7 +87,7 @@ final class LoadRequests {
         reader.register(
             RpcMethod.ofBulk(
                 "load.findCollision", CollisionQuery.class, CollisionFinder.Changes.class),
-            context.environment().getBackgroundExecutor(),
+            context.environment().getBulkReadExecutor(),
             this::findLocalCollision);
   }
 
