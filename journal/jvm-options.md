@@ -126,3 +126,31 @@ that joins a cluster gets reads gradually instead; see [balancing](balancing.md)
 For the command line, `query 'ASK {}'` took 0.49-0.54 s. An AOT cache gave 0.57-0.67 s and a dynamic CDS
 archive 0.52-0.54 s, on a busy machine. By the times of class loading, about half is picocli. The CDS dump skips its old class
 files; the AOT cache probably does too.
+
+## The heap's pages
+
+Linux gives shared memory no huge pages by default, and ZGC's heap is shared memory. The JVM allocated it on one thread before the node started: 3 to 9 s of a restart at full size.
+One node with `--memory 8g` on 4 busy cores; the start twice each, and the rest once, with 15 million triples, 1,000 queries/s and 500 commits/s:
+
+| Collector | Until ready, s | CPU time per triple; per request, µs | Safepoints, median; longest, ms |
+|---|---|---|---|
+| ZGC, heap touched by the JVM | 8.0, 8.2 | 4.3; 870, and in a second run 3.7; 1,060 | 2; 202 |
+| G1 | 4.0, 3.8 | 3.6; 770 | 16; 66 |
+| Generational Shenandoah | 4.1, 4.1 | 4.6; 1,000 | 4; 35 |
+| ZGC with `HeapPages` (chosen) | **3.2** (once) | 4.3; 1,070 | |
+
+`HeapPages` maps the heap's file a second time, read-only, and asks for `MADV_COLLAPSE` 2 MiB at a time. That took 2.3 s beside the start, and all 6,200 MiB became huge pages.
+So the heap starts small, and its growth meets no first touch. We expected huge pages to save a tenth of the CPU time too, but two runs of one build differed by more than that.
+
+An AOT cache saved another 1.1 s (three alternating starts), for 62 MB and 12 s in each build. It was not added. Initializing Jena beside the network's setup saves 0.05 to 0.25 s.
+
+## Stalls beside large joins
+
+The logs of three storage nodes at full size had safepoints of 0.6 ms at the median. But while large joins ran:
+
+| Stall | Evidence | Change, not yet measured by itself |
+|---|---|---|
+| Reaching a safepoint took 25 to 142 ms | 13 and 23 times in 6 minutes on two nodes, and never on the third | Probably copies of large arrays, and page faults in spill files. `ArrayPool` copies in steps |
+| Allocations stalled for up to 680 ms | The heap was 99% full for 2 s: ZGC began its cycles at 95%, and a major one took 1.5 to 3 s on two threads | A soft limit of 85%, and up to half of the cores for the collector |
+
+That may be the one node of an earlier run that had a p99 of 465 ms for 30 s. The first `JFR.start` does the same to a node, because it discards the compiled code.

@@ -64,7 +64,15 @@ in 1.3 s and its log in 0.1, and still took 16.8 s to listen. An empty node took
 | 512 MiB, which grows and never shrinks | 0.5, 0.5, 0.6 | 11.5, 9.4, 12.0 |
 
 The growing heap (7a69db21) was **reverted**. On 48 machines, the first 10 s of large joins and a load then stalled three nodes with quiet hosts for 0.5 to 1.4 s, and the query p99 was 373 ms,
-against 139 and 154 in two runs with a touched heap. Growth is the likely cause, since first touches take about 2 s per GiB there. So a restart misses its target of 6 s: it took 6 to 18. Growing the heap in the background would give both. A log voter also scans its retained log at the start, which was short in these runs.
+against 139 and 154 in two runs with a touched heap. Growth is the likely cause, since first touches take about 2 s per GiB there. So a restart misses its target of 6 s: it took 6 to 18. [Allocating the heap in the background](jvm-options.md#the-heaps-pages) now gives both. A log voter also scans its retained log at the start, which was short in these runs.
 
 **A restart of all zones in turn**, of 6 nodes behind HAProxy with `stop-zone` as the only check, failed none of 13,600 requests (one run). A stopping node first reports a weight of 0 for a second,
 and hands the leadership to another zone. The machine's load average of 220 made the latencies meaningless.
+
+**The first second.** With seconds counted apart, a new cluster's p99 of 375 ms was all in the first one or two, and mostly outside the handlers. Each node accepts dozens of connections then, and the JDK's TLS
+handshake runs on the event loop. HTTPS now uses BoringSSL, except with RSASSA-PSS and Ed25519 keys. CPU time of the event loop per connection, two alternating runs without a warm-up:
+
+| ms | The first 40 | The next 400 | After 2,400 | A request on an open connection |
+|---|---|---|---|---|
+| JDK | 32, 30 | 12, 12 | 8.5, 7.6 | 0.043, 0.044 |
+| BoringSSL | 9.7, 9.1 | 2.7, 2.5 | 1.1, 1.0 | 0.037, 0.039 |
