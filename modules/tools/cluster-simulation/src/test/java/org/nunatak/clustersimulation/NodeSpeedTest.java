@@ -80,12 +80,14 @@ final class NodeSpeedTest {
     assertNoSlowNode();
   }
 
-  @Test
-  void aRestartedNodeIsColdUntilItsFirstStatistics() {
-    Member restarted = members.getLast();
-    PeerHealth health = getTracker(setup.findLeader()).getPeerHealth();
+  @ParameterizedTest
+  @CsvSource({"false, 3", "true, 5"})
+  void aRestartedNodeIsColdUntilItsFirstStatistics(boolean wasLeader, long downSeconds) {
+    Member restarted = wasLeader ? setup.findLeader() : members.getLast();
+    Member observer = wasLeader ? members.getLast() : setup.findLeader();
+    PeerHealth health = getTracker(observer).getPeerHealth();
     restarted.getMachine().kill();
-    simulation.runFor(Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofSeconds(downSeconds));
 
     setup.getContext().cluster().startMember(restarted);
     simulation.runUntil(() -> !health.isSuspected(restarted.getNodeId()), Duration.ofSeconds(1));

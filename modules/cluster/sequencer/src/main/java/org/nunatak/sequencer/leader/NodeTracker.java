@@ -256,9 +256,15 @@ public final class NodeTracker implements ClusterObservation {
 
   /** Returns the {@link NodeStatistics#remainingWarmUp} of the reachable nodes. */
   public Map<Long, Double> getRemainingWarmUps() {
-    return statisticsByNode.values().stream()
-        .filter(statistics -> isReachable(statistics.nodeId()))
-        .collect(Collectors.toMap(NodeStatistics::nodeId, NodeStatistics::remainingWarmUp));
+    Map<Long, Double> remainingByNode = new HashMap<>();
+    if (getNanoTime() - startNanos > STATISTICS_TIMEOUT.toNanos()) {
+      // A node that was down during the election reports its progress before its statistics.
+      progressByNode.keySet().forEach(nodeId -> remainingByNode.put(nodeId, 1.0));
+    }
+    statisticsByNode.forEach(
+        (nodeId, statistics) -> remainingByNode.put(nodeId, statistics.remainingWarmUp()));
+    remainingByNode.keySet().removeIf(nodeId -> !isReachable(nodeId));
+    return remainingByNode;
   }
 
   public int countReachableNodes() {
