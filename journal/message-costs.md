@@ -81,3 +81,9 @@ No way to share them pays at the working day's rate. These are estimates from th
 | Ride on progress reports and the log stream | 0 | 15 to 20 ms |
 
 The best of them saves 3 of 384 cores, mostly on dedicated voters that are otherwise idle.
+
+## The packets of a query
+
+The report's 73 packets per query, for about 18 messages, came from TCP's counter for the whole machine. It also counts the tunnel's own segments, and the bytes of background transfers in them. The report now counts on the nodes' interface.
+
+The peak of 43,000 queries/s was the drivers' limit. Their machines had one idle core, and the median storage node 2.7. A query spent 24 ms in its node, of the 56 that its client waited.

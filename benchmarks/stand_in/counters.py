@@ -1,10 +1,12 @@
 """Reads the counters of a host and its nodes."""
 
 import contextlib
+import fcntl
 import math
 import os
 import re
 import shutil
+import socket
 import subprocess
 import sys
 import threading
@@ -20,6 +22,7 @@ from nodes import Client, LocalNode
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 SECTOR_BYTES = 512
+SIOCGIFADDR = 0x8915
 METRIC_PATTERN = re.compile(r"^nunatak_(.*) (\S+)$", re.MULTILINE)
 COUNTER_PATTERN = re.compile(r"\w+_(total|sum|count|bucket)(\{.*)?")
 PHASE_METRIC = "commit_phase_seconds"
@@ -60,6 +63,31 @@ def sample_cores() -> Sample:
     }
 
 
+def find_interface(host: str) -> str | None:
+    """Returns the network interface whose first address is that of `host`."""
+    address = socket.inet_aton(socket.gethostbyname(host))
+    with socket.socket(type=socket.SOCK_DGRAM) as handle:
+        for _, name in socket.if_nameindex():
+            with contextlib.suppress(OSError):
+                response = fcntl.ioctl(handle, SIOCGIFADDR, name.encode().ljust(40, b"\0"))
+                if response[20:24] == address:
+                    return name
+    return None
+
+
+def sample_interfaces(name: str | None) -> Sample:
+    """Counts on all interfaces if `name` is None. Over a tunnel, that counts each packet again."""
+    rows = [
+        line.replace(":", " ").split()
+        for line in Path("/proc/net/dev").read_text().splitlines()[2:]
+    ]
+    rows = [row for row in rows if name in (None, row[0])]
+    return {
+        "sent_bytes": sum(int(row[9]) for row in rows),
+        "sent_packets": sum(int(row[10]) for row in rows),
+    }
+
+
 def sample_host(directory: Path) -> Sample:
     lines = Path("/proc/net/snmp").read_text().splitlines()
     lines += Path("/proc/net/netstat").read_text().splitlines()
@@ -71,11 +99,8 @@ def sample_host(directory: Path) -> Sample:
     disks = [file.read_text().split() for file in Path("/sys/block").glob("[nsvx]*/stat")]
     return sample_cores() | {
         "time": time.time(),
-        "sent_packets": int(network["Tcp:OutSegs"]),
         "retransmitted_packets": int(network["Tcp:RetransSegs"]),
-        "data_packets": int(network["TcpExt:TCPOrigDataSent"]),
         "tcp_timeouts": int(network["TcpExt:TCPTimeouts"]),
-        "sent_bytes": int(network["IpExt:OutOctets"]),
         "read_bytes": sum(int(fields[2]) for fields in disks) * SECTOR_BYTES,
         "written_bytes": sum(int(fields[6]) for fields in disks) * SECTOR_BYTES,
         "free_bytes": shutil.disk_usage(directory).free,
@@ -130,6 +155,7 @@ class NodeSampler:
 @contextlib.contextmanager
 def record_samples(
     directory: Path,
+    own_host: str,
     nodes: list[LocalNode],
     interval_seconds: float,
     follows_threads: bool,
@@ -140,11 +166,12 @@ def record_samples(
     Without `follows_threads`, threads are read only at its start and its end.
     """
     samplers = [NodeSampler(node) for node in nodes]
+    interface = find_interface(own_host)
     host_samples: list[Sample] = []
     stop_event = threading.Event()
 
     def add_samples(includes_threads: bool) -> None:
-        host_samples.append(sample_host(directory))
+        host_samples.append(sample_host(directory) | sample_interfaces(interface))
         for sampler in samplers:
             sampler.add_sample(includes_threads)
 

@@ -210,7 +210,7 @@ class Host:
         with (
             counters.record_metrics(self._client, self._nodes, result),
             counters.record_samples(
-                options.directory, self._nodes, interval, bool(plan.load), result
+                options.directory, options.own_host, self._nodes, interval, bool(plan.load), result
             ),
         ):
             yield

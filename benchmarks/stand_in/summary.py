@@ -113,8 +113,7 @@ def summarize_hosts(step: Step) -> Column:
     column["Withheld share of demand, %", "hosts over 50"] = sum(share > 50 for share in shares)
     for label, key, unit in [
         ("packets/s sent by all", "sent_packets", 1),
-        ("of those with new data", "data_packets", 1),
-        ("of those retransmitted", "retransmitted_packets", 1),
+        ("TCP retransmissions/s", "retransmitted_packets", 1),
         ("TCP timeouts/s", "tcp_timeouts", 1),
         ("MB/s sent by all", "sent_bytes", 1e6),
         ("MB/s read from all disks", "read_bytes", 1e6),
