@@ -40,7 +40,7 @@ We had expected pacing to be the remedy, and `SCHED_IDLE` to help. Neither does.
 
 - `BulkWindow` gives all connections of a node 1 MiB, in turn. A chunk that is 15 ms late no longer counts, so a paused peer stalls only its own connection.
 - Each connection's own window shrinks while its round trips are 5 ms above their minimum, to 2.5 MiB divided by the number of peers. That bounds the queue at a slow receiver.
-- A node without clients sends without either, and requests no acknowledgements.
+- While neither a node nor any peer that sends to it has clients, it sends without these limits, and requests no acknowledgements.
 
 One sender with 40 calls of 400 KB in flight, on a loopback interface limited to 340 MB/s, with 2 ms added to each round trip. Three alternating runs of 2 s:
 

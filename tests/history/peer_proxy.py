@@ -20,7 +20,7 @@ from record import Settings
 PROXY_PORT = 9070
 PROXY_SOURCE_HOST = "127.0.0.1"
 CHUNK_HEADER = struct.Struct(">i")
-ACKNOWLEDGEMENT_FLAG = 1 << 30
+CHUNK_FLAGS = 3 << 29
 BULK_CLASS = 2
 PREAMBLE_BYTES = 5
 FRAME_HEADER = struct.Struct(">BI32xIB")
@@ -82,7 +82,7 @@ class RequestStream:
 
 
 class ChunkedRequestStream(RequestStream):
-    """The format of BulkStream. Acknowledgements and the requests for them pass at once."""
+    """The format of BulkStream. Acknowledgements and flags pass at once."""
 
     def __init__(self, client: asyncio.StreamReader, server: asyncio.StreamWriter) -> None:
         super().__init__(client, server)
@@ -94,8 +94,8 @@ class ChunkedRequestStream(RequestStream):
             if header < 0:
                 self._write_bytes(CHUNK_HEADER.pack(header))
             else:
-                self._buffer += await self.client.readexactly(header & ~ACKNOWLEDGEMENT_FLAG)
-                self._write_bytes(CHUNK_HEADER.pack(header & ACKNOWLEDGEMENT_FLAG))
+                self._buffer += await self.client.readexactly(header & ~CHUNK_FLAGS)
+                self._write_bytes(CHUNK_HEADER.pack(header & CHUNK_FLAGS))
         data = bytes(self._buffer[:byte_count])
         del self._buffer[:byte_count]
         return data

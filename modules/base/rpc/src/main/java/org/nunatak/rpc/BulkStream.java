@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  * completion of the previous one. See journal/bulk-window.md.
  *
  * <p>Each write becomes a chunk with a header of 4 bytes: its length, plus {@link
- * #ACKNOWLEDGEMENT_FLAG} if the receiver is to acknowledge it. A negative header acknowledges that
- * many chunks. Besides the node's {@link BulkWindow}, a stream has a window of its own, which
- * shrinks while its round trips show a queue, as at a slow receiver.
+ * #ACKNOWLEDGEMENT_FLAG} if the receiver is to acknowledge it, and {@link #CLIENTS_FLAG} if the
+ * sender serves clients. A negative header acknowledges that many chunks. Besides the node's {@link
+ * BulkWindow}, a stream has a window of its own, which shrinks while its round trips show a queue,
+ * as at a slow receiver.
  */
 final class BulkStream extends ChannelDuplexHandler {
   static final int FIRST_CLUSTER_VERSION = 6;
 
   private static final int ACKNOWLEDGEMENT_FLAG = 1 << 30;
+  private static final int CLIENTS_FLAG = 1 << 29;
 
   /** An acknowledgement would cost as much as a smaller chunk. */
   private static final int MIN_ACKNOWLEDGED_BYTES = 8 << 10;
@@ -82,7 +84,7 @@ final class BulkStream extends ChannelDuplexHandler {
   public void write(ChannelHandlerContext writeContext, Object message, ChannelPromise promise) {
     ByteBuf bytes = (ByteBuf) message;
     if (bytes.readableBytes() < MIN_ACKNOWLEDGED_BYTES || !nodeWindow.isEnforced()) {
-      writeHeader(bytes.readableBytes());
+      writeChunkHeader(bytes.readableBytes());
       writeContext.write(bytes, promise);
     } else {
       heldChunk = new HeldChunk(bytes, promise);
@@ -100,7 +102,7 @@ final class BulkStream extends ChannelDuplexHandler {
             byteCount,
             nodeWindow.getNanoTime(),
             nodeWindow.createLease(byteCount, minRoundTripNanos)));
-    writeHeader(byteCount | ACKNOWLEDGEMENT_FLAG);
+    writeChunkHeader(byteCount | ACKNOWLEDGEMENT_FLAG);
     requireNonNull(context).writeAndFlush(chunk.bytes(), chunk.promise());
   }
 
@@ -141,7 +143,10 @@ final class BulkStream extends ChannelDuplexHandler {
     if (header < 0) {
       handleAcknowledgement(-(long) header);
     } else {
-      unreadChunkBytes = header & ~ACKNOWLEDGEMENT_FLAG;
+      unreadChunkBytes = header & ~(ACKNOWLEDGEMENT_FLAG | CLIENTS_FLAG);
+      if ((header & CLIENTS_FLAG) != 0) {
+        nodeWindow.recordPeerWithClients();
+      }
       countChunkBytes(0);
     }
   }
@@ -199,6 +204,10 @@ final class BulkStream extends ChannelDuplexHandler {
     if (heldChunk != null && unacknowledgedBytes < getWindowBytes()) {
       nodeWindow.requestLease(this);
     }
+  }
+
+  private void writeChunkHeader(int value) {
+    writeHeader(nodeWindow.isServingClients() ? value | CLIENTS_FLAG : value);
   }
 
   private void writeHeader(int value) {

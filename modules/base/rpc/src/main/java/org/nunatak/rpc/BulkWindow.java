@@ -28,6 +28,8 @@ final class BulkWindow {
   /** The bytes that all senders together may keep in flight to a slow receiver. */
   private static final int RECEIVER_BACKLOG_BYTES = 5 << 19;
 
+  private static final long PEER_CLIENTS_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** The share of the window that one unacknowledged chunk holds. */
   static final class Lease {
     private final long expiryNanos;
@@ -41,22 +43,34 @@ final class BulkWindow {
 
   private final ScheduledExecutorService thread;
   private final LongSupplier nanoClock;
-  private final BooleanSupplier isEnforced;
+  private final BooleanSupplier isServingClients;
   private final Queue<Lease> leases = new ArrayDeque<>();
   private final SequencedSet<BulkStream> waitingStreams = new LinkedHashSet<>();
   private long leasedBytes;
+  private long peerClientsExpiryNanos;
   private int streamCount;
   private boolean isExpiryScheduled;
   private boolean isGranting;
 
-  BulkWindow(ScheduledExecutorService thread, LongSupplier nanoClock, BooleanSupplier isEnforced) {
+  BulkWindow(
+      ScheduledExecutorService thread, LongSupplier nanoClock, BooleanSupplier isServingClients) {
     this.thread = thread;
     this.nanoClock = nanoClock;
-    this.isEnforced = isEnforced;
+    this.isServingClients = isServingClients;
+    peerClientsExpiryNanos = nanoClock.getAsLong();
+  }
+
+  boolean isServingClients() {
+    return isServingClients.getAsBoolean();
+  }
+
+  /** A slow node gets no clients, but its transfers delay those of its peers. */
+  void recordPeerWithClients() {
+    peerClientsExpiryNanos = getNanoTime() + PEER_CLIENTS_TIMEOUT_NANOS;
   }
 
   boolean isEnforced() {
-    return isEnforced.getAsBoolean();
+    return getNanoTime() - peerClientsExpiryNanos < 0 || isServingClients();
   }
 
   long getNanoTime() {

@@ -23,9 +23,9 @@ class BulkStreamTest {
 
   private final EmbeddedChannel timer = new EmbeddedChannel();
   private long nowNanos;
-  private boolean isEnforced = true;
+  private boolean isServingClients = true;
   private final BulkWindow window =
-      new BulkWindow(timer.eventLoop(), () -> nowNanos, () -> isEnforced);
+      new BulkWindow(timer.eventLoop(), () -> nowNanos, () -> isServingClients);
 
   BulkStreamTest() {
     timer.freezeTime();
@@ -109,13 +109,25 @@ class BulkStreamTest {
   }
 
   @Test
-  void neitherWaitsNorAcknowledgesUnlessEnforced() {
-    isEnforced = false;
+  void neitherWaitsNorAcknowledgesWithoutClients() {
+    isServingClients = false;
     Transfer transfer = new Transfer();
 
     assertThat(transfer.sendChunks()).isEqualTo(1000);
     transfer.receiver.writeInbound(Unpooled.wrappedBuffer(drainOutput(transfer.sender)));
     assertThat(drainOutput(transfer.receiver)).isEmpty();
+  }
+
+  @Test
+  void keepsToTheWindowWhileAPeerServesClients() {
+    isServingClients = false;
+    Transfer transfer = new Transfer();
+    transfer.receiver.writeAndFlush(Unpooled.copyLong(1));
+    transfer.sender.writeInbound(Unpooled.wrappedBuffer(drainOutput(transfer.receiver)));
+
+    assertThat(transfer.sendChunks()).isEqualTo(WINDOW_CHUNK_COUNT);
+    advanceTime(Duration.ofSeconds(5));
+    assertThat(new Transfer().sendChunks()).isEqualTo(1000);
   }
 
   @Test
