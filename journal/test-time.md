@@ -83,6 +83,15 @@ In the second run, at a load of 200 to 375, nine jobs failed without a determini
 | `test_saturated_link_election` | A leadership ended, also as `slow_leader` | It failed three times at a load of 200 or more, and passed twice |
 | `test_delayed_s3_export_requests`, `WebPageTest`, `AdminCommandsTest`, two of `DifferentialTest` | Timeouts, or an unreachable replica | Starvation is likely. The one that hit the job's timeout was not repeated |
 
+Four of them were examined later:
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_saturated_link_election` | Not the links: at a load of 80, its control failed 2 of 4 times, and the test 3 of 4. The leader's own bursts gave it a delay of 4 to 5 ms for 2 s, against 0.5 ms on a follower, and it handed over | A handover needs a product of excess delay and duration. At a load of 95, 1 of 8 runs then had one. A fully starved leader still hands over or times out, as it should |
+| `BulkLoadTest.aReplacementStartsAgain...` | By the code, a reservation holds edits for 10 s, and the starved attempt took longer. Not reproduced | The edit may come first only if it has waited that long |
+| `AdminCommandsTest` | [A race](bugs/0.5.0.md) between a failed restore's job and the next command | Fixed |
+| `test_declared_copy` | **Still unknown.** No exit in 4 runs on starved cores, nor in 28 recoveries of copies that were taken at random moments under writes. The kernel's log has no kill, and the start has no timeout | None |
+
 ## What remains
 
 - Record the durations on an idle machine, with `bin/test --record-durations`. The present ones are estimates: the CPU time or 40% of the loaded wall time, whichever is more.

@@ -49,6 +49,12 @@ public final class SlowNodeDetector {
   private static final double LEADER_MARGIN_NANOS = 2e6;
   private static final Duration SLOW_LEADER_TIMEOUT = Duration.ofMillis(1500);
 
+  /**
+   * The product of excess delay and its duration that repays a handover: 4 ms for 5 s. A busy
+   * leader's own bursts give it a few milliseconds more than its followers, for a second or two.
+   */
+  private static final double HANDOVER_COST_SQUARE_NANOS = 4e6 * 5e9;
+
   private Map<Long, Double> peakNanosByNode = Map.of();
   private Map<Long, Double> speedsBySlowNode;
   private Map<Long, Double> speedsByColdNode = Map.of();
@@ -142,11 +148,13 @@ public final class SlowNodeDetector {
   public boolean checkLeaderSlowness(Duration leaderDelay, List<Long> followerIds) {
     List<Double> followerNanos =
         followerIds.stream().map(peakNanosByNode::get).filter(Objects::nonNull).toList();
-    boolean isSlow =
-        !followerNanos.isEmpty()
-            && (double) leaderDelay.toNanos()
-                > LEADER_DELAY_RATIO * findLowerMedian(followerNanos) + LEADER_MARGIN_NANOS;
-    if (isSlow && updateNanos - fastLeaderNanos < SLOW_LEADER_TIMEOUT.toNanos()) {
+    double leaderNanos = (double) leaderDelay.toNanos();
+    double medianNanos = followerNanos.isEmpty() ? leaderNanos : findLowerMedian(followerNanos);
+    boolean isSlow = leaderNanos > LEADER_DELAY_RATIO * medianNanos + LEADER_MARGIN_NANOS;
+    long slowNanos = updateNanos - fastLeaderNanos;
+    if (isSlow
+        && (slowNanos < SLOW_LEADER_TIMEOUT.toNanos()
+            || (leaderNanos - medianNanos) * (double) slowNanos < HANDOVER_COST_SQUARE_NANOS)) {
       return false;
     }
     fastLeaderNanos = updateNanos;

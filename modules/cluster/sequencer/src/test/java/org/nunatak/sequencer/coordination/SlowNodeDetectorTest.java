@@ -86,6 +86,14 @@ final class SlowNodeDetectorTest {
   }
 
   @Test
+  void aSlightlySlowLeaderOutlastsABurst() {
+    for (int second = 1; second < 5; second++) {
+      assertThat(checkLeader(5, 1, 1, 1, 1)).isFalse();
+    }
+    assertThat(checkLeader(5, 1, 1, 1, 1)).isTrue();
+  }
+
+  @Test
   void aNodeIsAvoidedWhileItIsMuchColderThanMost() {
     detector.updateWarmUps(Map.of(1L, 0.8, 2L, 0.9, 3L, 1.0));
     assertThat(detector.getSlowNodes()).isEmpty();
