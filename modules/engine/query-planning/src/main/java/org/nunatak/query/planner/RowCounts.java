@@ -31,7 +31,7 @@ final class RowCounts {
   private static final long MAX_AGE_NANOS = Duration.ofMinutes(5).toNanos();
 
   /** The keys in sorted, disjoint intervals. A pattern is cheaper to compare than its interval. */
-  sealed interface KeySet permits TriplePattern, Intervals {
+  interface KeySet {
     IndexOrder order();
 
     List<KeyInterval> intervals();
