@@ -87,3 +87,7 @@ The best of them saves 3 of 384 cores, mostly on dedicated voters that are other
 The report's 73 packets per query, for about 18 messages, came from TCP's counter for the whole machine. It also counts the tunnel's own segments, and the bytes of background transfers in them. The report now counts on the nodes' interface.
 
 The peak of 43,000 queries/s was the drivers' limit. Their machines had one idle core, and the median storage node 2.7. A query spent 24 ms in its node, of the 56 that its client waited.
+
+Pure acknowledgements were a quarter of all segments on 21 local nodes. Linux acknowledges every second small segment when it is read, whatever `TCP_QUICKACK` says.
+On one connection with 60 or 400 messages a second, a quarter of them calls, there were 0.56 and 0.43 acknowledgements per message, and 0.51 and 0.43 with that option off; BBR and Cubic were equal.
+Only traffic in the other direction saves more, by our estimate 2.5% of a query's CPU time. In profiles of the peak, reads themselves were 70% of the interactive threads' Java time. So fewer messages are what remains.
