@@ -5,7 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.VarHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -27,6 +29,8 @@ public final class HeapPages {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HeapPages.class);
   private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
+  private static final VarHandle WORD = JAVA_LONG.varHandle();
+  private static final long PAGE_BYTES = 4 << 10;
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int PROT_NONE = 0;
   private static final int PROT_READ = 1;
@@ -35,7 +39,6 @@ public final class HeapPages {
   private static final int MAP_FIXED = 0x10;
   private static final int MAP_ANONYMOUS = 0x20;
   private static final long MAP_FAILED = -1;
-  private static final int MADV_POPULATE_READ = 22;
   private static final int MADV_COLLAPSE = 25;
 
   private final MethodHandle mmap =
@@ -110,11 +113,11 @@ public final class HeapPages {
     for (long offset = 0; offset + HUGE_PAGE_BYTES <= byteCount; offset += HUGE_PAGE_BYTES) {
       mapPages(address, HUGE_PAGE_BYTES, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, offset);
       // Linux collapses only a range that has a page.
-      if (advisePages(address, 1, MADV_POPULATE_READ)
-          && advisePages(address, HUGE_PAGE_BYTES, MADV_COLLAPSE)) {
+      touchPages(address, PAGE_BYTES);
+      if ((int) madvise.invokeExact(address, HUGE_PAGE_BYTES, MADV_COLLAPSE) == 0) {
         hugeByteCount += HUGE_PAGE_BYTES;
       } else {
-        var _ = advisePages(address, HUGE_PAGE_BYTES, MADV_POPULATE_READ);
+        touchPages(address, HUGE_PAGE_BYTES);
       }
     }
     var _ = (int) munmap.invokeExact(reservation, 2 * HUGE_PAGE_BYTES);
@@ -132,7 +135,11 @@ public final class HeapPages {
     return result;
   }
 
-  private boolean advisePages(long address, long byteCount, int advice) throws Throwable {
-    return (int) madvise.invokeExact(address, byteCount, advice) == 0;
+  /** Shared memory allocates a page when it is read. A volatile read is not optimized away. */
+  private static void touchPages(long address, long byteCount) {
+    MemorySegment pages = MemorySegment.ofAddress(address).reinterpret(byteCount);
+    for (long offset = 0; offset < byteCount; offset += PAGE_BYTES) {
+      var _ = (long) WORD.getVolatile(pages, offset);
+    }
   }
 }
