@@ -75,12 +75,22 @@ with 2 ms of work instead of 5, which makes a speed about the share of CPU time 
 **At full size**, 12 billion triples with queries and commits but no large joins or load (one run), the query p99 of the worst 10 s was 57 ms through HAProxy, and 103 with random nodes.
 That of commits was 53 and 94. The first 10 s of queries after the load had 430 ms.
 
+**On 21 real processes** of one busy machine, with the same pauses, 400 queries/s and 200 commits/s through HAProxy, and only the C1 compiler (one run):
+
+| p50; p99 in ms | Before the pauses | With them, 30 s | After | Ratio of the p99 |
+|---|---|---|---|---|
+| Queries | 13; 35 | 18; 57 | 14; 42 | 1.5 |
+| Commits | 25; 39 | 34; 117 | 26; 46 | 2.7 |
+
+The three slow nodes had a weight of 1%. The commits' p99 was 53 to 85 ms in 30 of 33 seconds; one stall of 240 ms had no event in the logs, and other programs shared the cores.
+
 ## What failed
 
 - **An overloaded leader looked slow** in the simulation, because its pings queued behind its own packets, and it handed over. The real transport already reported such congestion; the simulated one now does too.
 - **Saturated links ended two leaderships** on real processes. A congested node only stopped sampling, so it kept a stale value, and the leader did not notice a link that a follower filled. The followers' delays in that comparison are now also their recent peaks.
 - **Three retries were too few.** When a zone was killed at full size, 362 queries and 196 commits failed, some with HAProxy's own 503. A dead node has no request in progress, so it wins the second draw until its checks fail.
   With 14 of 42 stub servers stopped, 84 of 2,177 requests got that 503; with 20 retries, none of 2,048. Requests in progress on a killed node still fail: repeating even a query could let one that crashes nodes reach them all.
+- **A zone that returned after an election counted as warm** until its first statistics, because the new leader had no old ones to expire. Three of its nodes became a relay within a second.
 - **When all delays rise, the first nodes to report are slow for a second.** That changed relays for nothing, so a relay is replaced only below a speed of 0.6.
 
 ## What remains
