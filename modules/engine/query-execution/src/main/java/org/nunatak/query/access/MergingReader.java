@@ -1,8 +1,11 @@
 package org.nunatak.query.access;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
+import org.nunatak.query.table.OffsetIndex;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.KeyInterval;
 
@@ -107,6 +110,12 @@ public final class MergingReader implements RowReader {
     private int scannedCount;
     private boolean hasMoreRows;
 
+    /** Whether the scanned rows and the prefixes can differ after {@link #keyColumn}. */
+    private boolean hasLaterColumns;
+
+    private final OffsetIndex keyIndex = new OffsetIndex();
+    private int[] matchedPrefixes = Buffers.NO_INTS;
+
     void startMerge(Prefixes newPrefixes, int firstIndex) {
       prefixes = newPrefixes;
       prefixIndex = firstIndex;
@@ -123,7 +132,10 @@ public final class MergingReader implements RowReader {
     int readRows(long[] @Nullable [] columns, int[] prefixIndexes, int limit) {
       int rowCount = 0;
       while (rowCount < limit && (row < scannedCount || scanRows(columns))) {
-        int matchCount = matchRows(prefixIndexes, rowCount, limit - rowCount);
+        int matchCount = tryMatchDenseKeys(prefixIndexes, rowCount, limit - rowCount);
+        if (matchCount < 0) {
+          matchCount = matchRows(prefixIndexes, rowCount, limit - rowCount);
+        }
         for (int column = prefixes.length(); column < columns.length; column++) {
           if (columns[column] != null) {
             Buffers.gatherValues(
@@ -145,14 +157,48 @@ public final class MergingReader implements RowReader {
       scannedCount =
           hasMoreRows ? getScanReader().readRows(scanned, matchedRows, SCAN_ROW_COUNT) : 0;
       hasMoreRows = scannedCount == SCAN_ROW_COUNT;
+      hasLaterColumns =
+          keyColumn + 1 < prefixes.length() && !(prefixes.length() == 2 && hasOnlyPredicate());
       return scannedCount > 0;
+    }
+
+    /** A reader may ignore the hint. */
+    private boolean hasOnlyPredicate() {
+      long differences = 0;
+      for (int i = 0; i < scannedCount; i++) {
+        differences |= buffers[1][i] ^ predicate;
+      }
+      return predicate != 0 && differences == 0;
+    }
+
+    /** Matches up to {@code limit} rows, or returns -1 if their prefixes are too sparse. */
+    private int tryMatchDenseKeys(int[] prefixIndexes, int offset, int limit) {
+      long[] keys = prefixes.columns()[keyColumn];
+      long[] values = scanned[keyColumn];
+      int end = row + Math.min(limit, scannedCount - row);
+      if (hasLaterColumns || end - row < MIN_PREFIX_COUNT) {
+        return -1;
+      }
+      int found = Arrays.binarySearch(keys, prefixIndex, prefixes.count(), values[end - 1]);
+      int lastIndex = found >= 0 ? found : -found - 1;
+      int keyEnd = found >= 0 ? found + 1 : lastIndex;
+      if (!OffsetIndex.acceptsKeys(keys, prefixIndex, keyEnd) || keyEnd > Batch.MAX_ROW_COUNT) {
+        return -1;
+      }
+      matchedPrefixes = Buffers.ensureLength(matchedPrefixes, SCAN_ROW_COUNT);
+      int count =
+          keyIndex.matchRows(
+              keys, prefixIndex, keyEnd, values, row, end, matchedPrefixes, matchedRows);
+      System.arraycopy(matchedPrefixes, 0, prefixIndexes, offset, count);
+      prefixIndex = lastIndex;
+      row = end;
+      return count;
     }
 
     /** No scanned row is beyond the last prefix, so the prefix index stays in bounds. */
     private int matchRows(int[] prefixIndexes, int offset, int limit) {
       long[] keys = prefixes.columns()[keyColumn];
       long[] values = scanned[keyColumn];
-      boolean hasLaterColumns = keyColumn + 1 < prefixes.length();
       int index = prefixIndex;
       int position = row;
       int count = 0;

@@ -13,6 +13,7 @@ import org.nunatak.query.execution.Step;
 import org.nunatak.query.table.Batch;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.query.table.KeyGroups;
+import org.nunatak.query.table.OffsetIndex;
 
 /**
  * Joins rows that arrive in the order of a key with a pipeline that starts with a {@link
@@ -110,7 +111,7 @@ public final class MergeJoinStep extends Step {
       }
       if (!stopsAtFirstMatch
           && Batch.isAllRows(groups.getSortedRows())
-          && OffsetIndex.acceptsKeys(tableKeys, tableRows.getRowCount())) {
+          && OffsetIndex.acceptsKeys(tableKeys, 0, tableRows.getRowCount())) {
         return joinDistinctTableKeys(tableKeys, tableRows.getRowCount());
       }
       int group = 0;
@@ -133,7 +134,7 @@ public final class MergeJoinStep extends Step {
       matchedRows = Buffers.ensureLength(matchedRows, end - start);
       int count =
           index.matchRows(
-              tableKeys, rowCount, input.getColumn(keySlot), start, end, matchedRows, inputRows);
+              tableKeys, 0, rowCount, input.getColumn(keySlot), start, end, matchedRows, inputRows);
       return writer.appendRows(input, inputRows, matches, matchedRows, count);
     }
 
@@ -150,10 +151,11 @@ public final class MergeJoinStep extends Step {
             input, isIdentity ? Batch.ALL_ROWS : inputRows, matches, Batch.ALL_ROWS, rowCount);
       }
       matchedRows = Buffers.ensureLength(matchedRows, rowCount);
-      if (Batch.isAllRows(rowsByGroup) && OffsetIndex.acceptsKeys(keys, groups.getGroupCount())) {
+      if (Batch.isAllRows(rowsByGroup)
+          && OffsetIndex.acceptsKeys(keys, 0, groups.getGroupCount())) {
         int matchCount =
             index.matchRows(
-                keys, groups.getGroupCount(), tableKeys, 0, rowCount, inputRows, matchedRows);
+                keys, 0, groups.getGroupCount(), tableKeys, 0, rowCount, inputRows, matchedRows);
         return writer.appendRows(input, inputRows, matches, matchedRows, matchCount);
       }
       int count = 0;

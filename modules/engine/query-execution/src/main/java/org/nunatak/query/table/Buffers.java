@@ -51,10 +51,10 @@ public final class Buffers {
     return count;
   }
 
-  /** Returns whether each of the first {@code count} IDs exceeds its predecessor. */
-  public static boolean isStrictlyAscending(long[] ids, int count) {
+  /** Returns whether each of {@code ids[start..end)} exceeds its predecessor. */
+  public static boolean isStrictlyAscending(long[] ids, int start, int end) {
     long signs = 0;
-    for (int i = 1; i < count; i++) {
+    for (int i = start + 1; i < end; i++) {
       signs |= ids[i] - ids[i - 1] - 1;
     }
     return signs >= 0;

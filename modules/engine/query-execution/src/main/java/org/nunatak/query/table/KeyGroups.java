@@ -31,7 +31,7 @@ public final class KeyGroups {
       groupCount = 1;
       return;
     }
-    if (Buffers.isStrictlyAscending(keys[0], count)) {
+    if (Buffers.isStrictlyAscending(keys[0], 0, count)) {
       separateRows(count);
       return;
     }

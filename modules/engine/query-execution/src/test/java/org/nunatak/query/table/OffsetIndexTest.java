@@ -1,4 +1,4 @@
-package org.nunatak.query.operator;
+package org.nunatak.query.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,9 +22,9 @@ class OffsetIndexTest {
       int[] keyRows = new int[probes.length - start];
       int[] probeRows = new int[keyRows.length];
 
-      assertThat(OffsetIndex.acceptsKeys(keys, keys.length)).isTrue();
+      assertThat(OffsetIndex.acceptsKeys(keys, 0, keys.length)).isTrue();
       int count =
-          index.matchRows(keys, keys.length, probes, start, probes.length, keyRows, probeRows);
+          index.matchRows(keys, 0, keys.length, probes, start, probes.length, keyRows, probeRows);
 
       int[] expectedRows =
           IntStream.range(start, probes.length)
@@ -40,6 +40,6 @@ class OffsetIndexTest {
   void refusesRepeatedUnsortedAndSparseKeys() {
     assertThat(new long[][] {{}, {1, 2, 2}, {1, 3, 2}, {3, 2, 1}, {1, 1000}})
         .matches(cases ->
-            Arrays.stream(cases).noneMatch(keys -> OffsetIndex.acceptsKeys(keys, keys.length)));
+            Arrays.stream(cases).noneMatch(keys -> OffsetIndex.acceptsKeys(keys, 0, keys.length)));
   }
 }
