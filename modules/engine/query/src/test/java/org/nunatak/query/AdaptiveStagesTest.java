@@ -92,6 +92,28 @@ class AdaptiveStagesTest {
     }
   }
 
+  /** The links to each subject are exchanged to the scan of its other statements. */
+  @Test
+  void splitTablesKeepTheRows() {
+    try (EngineCluster cluster = startCluster(5)) {
+      for (int index = 0; index < 2 * QUERY_COUNT; index++) {
+        String join =
+            pickText("{ %s }", "{ %s }", "{ %s }", "OPTIONAL { %s }", "MINUS { %s }")
+                .formatted("?b :link ?a");
+        String query =
+            pickText(
+                "SELECT * { %s }",
+                "SELECT DISTINCT ?a { %s }",
+                "SELECT (COUNT(DISTINCT ?a) AS ?n) { %s }",
+                "SELECT ?a (SUM(?v + STRLEN(STR(?b))) AS ?n) { %s } GROUP BY ?a");
+        String scan = "?a :size ?v FILTER(?v < %d)".formatted(100 + random.nextInt(300));
+        compareRows(cluster, query.formatted(scan + join), DistributionMode.ALWAYS);
+      }
+      assertThat(getCoordinator(cluster).getAdaptationCount(StageAdaptation.SPLIT_TABLE))
+          .isPositive();
+    }
+  }
+
   @Test
   void replannedStagesKeepTheRows() {
     try (EngineCluster cluster = startCluster(5)) {

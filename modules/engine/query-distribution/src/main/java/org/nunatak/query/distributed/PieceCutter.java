@@ -14,7 +14,13 @@ import org.nunatak.query.stage.StageEstimate;
  * senders, so that no row needs to be routed again; each part gets the partition's whole tables.
  */
 final class PieceCutter {
-  private static final double MAX_SIZE = 1.5;
+  /** A partition is split if it has more than this multiple of a part's rows. */
+  static final double MAX_SIZE = 1.5;
+
+  /** Each part of a table repeats the partition's scan, so a smaller one gains nothing. */
+  private static final long MIN_TABLE_PART_ROW_COUNT = 500_000;
+
+  private static final int MAX_TABLE_PART_COUNT = 16;
 
   /** The rows that the piece {@code index} of the sending stage has for each partition. */
   record Sender(int index, long[] rowCounts) {
@@ -82,6 +88,37 @@ final class PieceCutter {
         pieces.add(createPiece(new RowSelection(start, end, null), rowCount));
       }
       start = end;
+    }
+    return pieces;
+  }
+
+  /**
+   * Returns pieces for the partitions that have keys to scan and rows of a table. One with far more
+   * rows than the mean, or than {@code maxPartRowCount}, is split.
+   */
+  List<Piece> cutTable(List<Sender> senders, long maxPartRowCount) {
+    int[] destinations =
+        streamDestinations()
+            .filter(destination -> partitions.get(destination).keys().hasKeys())
+            .toArray();
+    double meanRowCount =
+        Arrays.stream(destinations)
+            .mapToLong(destination -> rowCounts[destination])
+            .average()
+            .orElse(0);
+    double partRowCount =
+        Math.min((double) maxPartRowCount, Math.max(MIN_TABLE_PART_ROW_COUNT, meanRowCount));
+    List<Piece> pieces = new ArrayList<>();
+    for (int destination : destinations) {
+      if (rowCounts[destination] > MAX_SIZE * partRowCount) {
+        splitPartition(
+            destination,
+            senders,
+            Math.max(partRowCount, (double) rowCounts[destination] / MAX_TABLE_PART_COUNT),
+            pieces);
+      } else {
+        pieces.add(createPiece(RowSelection.of(destination), rowCounts[destination]));
+      }
     }
     return pieces;
   }

@@ -6,6 +6,8 @@ public enum StageAdaptation {
   REPEATED_PIECE,
   /** Several pieces shared the exchanged rows of one partition. */
   SPLIT_PARTITION,
+  /** Several pieces scanned the same keys, each for a part of the exchanged table. */
+  SPLIT_TABLE,
   /** One piece had the exchanged rows of several partitions. */
   MERGED_PARTITIONS,
   /** Several pieces read the same exchanged rows, and each kept some of their keys. */

@@ -18,7 +18,8 @@ import org.nunatak.query.stage.TaskMemory;
  * @param grid if not null, the partitions are its cells
  * @param isRepeatable whether a task that runs again returns the same rows
  * @param pieceRowCount the rows of the source that justify a piece of their own
- * @param minSplitRowCount the fewest rows of the source in a part of a partition
+ * @param minSplitRowCount the fewest rows of the source in a part of a partition, or the most of a
+ *     table
  * @param taskMemory null if the keys of a partition cannot be divided
  * @param forcedAdaptations those that happen however small the stage is
  */
@@ -41,6 +42,8 @@ record StagePlacement(
     NONE,
     /** Those with keys to scan. */
     BY_KEYS,
+    /** Those with keys to scan, and with rows of the first input, which is a splittable table. */
+    BY_TABLE,
     /** Those with rows of the first input. */
     BY_SOURCE,
     /** Those with rows of any branch of a union. */

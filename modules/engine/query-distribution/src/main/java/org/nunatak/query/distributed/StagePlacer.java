@@ -154,15 +154,23 @@ final class StagePlacer {
                   : SINGLE_DESTINATION,
               stage.isRepeatable(),
               pieceRowCount,
-              !stage.isSplittable()
-                  ? Long.MAX_VALUE
-                  : shape.isForced()
-                      ? 1
-                      : Math.clamp((long) pieceRowCount, 1, NodeSelector.ROWS_PER_NODE),
+              chooseSplitRowCount(stage, pieceRowCount),
               stage.allowsKeyShares() ? stage.estimate().taskMemory() : null,
               listForcedAdaptations(stage)));
     }
     return placements;
+  }
+
+  private long chooseSplitRowCount(Stage stage, double pieceRowCount) {
+    if (!stage.isSplittable() && !stage.hasSplittableTable()) {
+      return Long.MAX_VALUE;
+    }
+    if (shape.isForced()) {
+      return 1;
+    }
+    return stage.hasSplittableTable()
+        ? (long) (stage.estimate().taskMemory().maxRowCount() / PieceCutter.MAX_SIZE)
+        : Math.clamp((long) pieceRowCount, 1, NodeSelector.ROWS_PER_NODE);
   }
 
   private List<Partition> addKeys(Stage stage, Layout layout) {
@@ -181,6 +189,9 @@ final class StagePlacer {
   private static Division findDivision(Stage stage) {
     if (stage.isUndivided()) {
       return Division.NONE;
+    }
+    if (stage.hasSplittableTable()) {
+      return Division.BY_TABLE;
     }
     if (stage.source() == null || stage.partitioning() == null) {
       return Division.BY_KEYS;

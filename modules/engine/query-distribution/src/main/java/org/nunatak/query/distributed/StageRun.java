@@ -143,7 +143,7 @@ final class StageRun {
     }
     return destinations
         .filter(destination ->
-            placement.division() != Division.BY_KEYS
+            !(placement.division() == Division.BY_KEYS || placement.division() == Division.BY_TABLE)
                 || partitions.get(destination).keys().hasKeys())
         .toArray();
   }
@@ -169,6 +169,13 @@ final class StageRun {
                   placement.division() == Division.NONE || partitions.get(index).keys().hasKeys())
               .mapToObj(index -> new Piece(partitions.get(index), RowSelection.of(index), 1))
               .toList();
+      case BY_TABLE ->
+          new PieceCutter(
+                  partitions,
+                  sumRowCounts(inputs.stream().limit(1)),
+                  Double.MAX_VALUE,
+                  Long.MAX_VALUE)
+              .cutTable(listSuppliers().getFirst().listSenders(), placement.minSplitRowCount());
       case BY_SOURCE -> cutSource();
       case BY_CELLS -> listCells();
       // Only the first input can be selected by its senders.
@@ -376,7 +383,10 @@ final class StageRun {
         adaptations.add(StageAdaptation.KEY_SHARES);
       }
       if (piece.rows().senders() != null) {
-        adaptations.add(StageAdaptation.SPLIT_PARTITION);
+        adaptations.add(
+            placement.division() == Division.BY_TABLE
+                ? StageAdaptation.SPLIT_TABLE
+                : StageAdaptation.SPLIT_PARTITION);
       } else if (piece.rows().destinationLimit() > piece.rows().destination() + 1) {
         adaptations.add(StageAdaptation.MERGED_PARTITIONS);
       }

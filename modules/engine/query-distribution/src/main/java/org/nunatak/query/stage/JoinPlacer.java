@@ -51,7 +51,8 @@ final class JoinPlacer {
    *
    * @param visibleSlots the slots that still have the values of the step's input; null for all
    */
-  private record Site(Step step, @Nullable SlotSet visibleSlots, double inputRowCount) {
+  private record Site(
+      Step step, boolean isNested, @Nullable SlotSet visibleSlots, double inputRowCount) {
     boolean isSlotVisible(int slot) {
       return visibleSlots == null || visibleSlots.contains(slot);
     }
@@ -121,7 +122,7 @@ final class JoinPlacer {
       builder.divideScan(scan);
     }
     List<Site> sites = new ArrayList<>();
-    collectSites(builder, step, null, builder.getRowCount(), sites);
+    collectSites(builder, step, false, null, builder.getRowCount(), sites);
     FilterStep tableFilter =
         nextFilter != null
                 && step instanceof LookupStep lookup
@@ -227,11 +228,12 @@ final class JoinPlacer {
   private static void collectSites(
       StageBuilder builder,
       Step step,
+      boolean isNested,
       @Nullable SlotSet visibleSlots,
       double inputRowCount,
       List<Site> sites) {
     if (step instanceof HashJoinStep || (step instanceof LookupStep lookup && lookup.hasKeys())) {
-      sites.add(new Site(step, visibleSlots, inputRowCount));
+      sites.add(new Site(step, isNested, visibleSlots, inputRowCount));
       return;
     }
     if (step instanceof LookupStep || step instanceof ClosureStep) {
@@ -249,7 +251,7 @@ final class JoinPlacer {
     for (Pipeline child : step.getChildren()) {
       double rowCount = inputRowCount;
       for (Step inner : child.steps()) {
-        collectSites(builder, inner, innerSlots, rowCount, sites);
+        collectSites(builder, inner, true, innerSlots, rowCount, sites);
         rowCount = builder.estimateRowCount(inner);
       }
     }
@@ -298,7 +300,8 @@ final class JoinPlacer {
       if (choosesMerge(builder, site, join, table, method.tableExchange().slot())) {
         builder.addMergeJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
       } else {
-        builder.addHashJoin(site.step(), source -> join.copyStep(source, outputSlots), table);
+        builder.addHashJoin(
+            site.step(), site.isNested(), source -> join.copyStep(source, outputSlots), table);
       }
     } else if (method.keepsLookups()) {
       builder.addOwnerLookup((LookupStep) site.step());
@@ -361,7 +364,10 @@ final class JoinPlacer {
     return new Choice(table, methods.get(choices.chooseOption(preferredIndex, methods.size())));
   }
 
-  /** Mixes the methods. Few joins can be merged, so two thirds of those are. */
+  /**
+   * Mixes the methods. Few joins can be merged, so two thirds of those are. A third of the other
+   * joins of a scan receive their table.
+   */
   private static int chooseForcedMethod(
       StageBuilder builder,
       Site site,
@@ -378,6 +384,14 @@ final class JoinPlacer {
               .allMatch(side ->
                   side.canScanBy(exchange)
                       || (side.isSortedBy(exchange.slot()) && !movesInput(side, exchange)))) {
+        return index;
+      }
+    }
+    for (int index = 0;
+        index < methods.size() && (hash + (long) builder.getRowCount()) % 3 == 0;
+        index++) {
+      Exchange exchange = methods.get(index).tableExchange();
+      if (exchange != null && builder.canScanBy(exchange)) {
         return index;
       }
     }

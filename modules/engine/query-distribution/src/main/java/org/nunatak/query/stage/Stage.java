@@ -30,6 +30,8 @@ import org.nunatak.query.table.Batch;
  * @param rowLimit the number of output rows after which a node may stop
  * @param partitioning how its source, scans and tables are divided, or null if by a scan's keys
  * @param needsWholeKeys whether all rows of the source with one key must reach the same task
+ * @param hasLinearTable whether the first table input directly fills an inner join of the scanned
+ *     rows, so that the joins with its parts add up to the whole
  */
 public record Stage(
     @Nullable ExchangeStep source,
@@ -41,6 +43,7 @@ public record Stage(
     long rowLimit,
     @Nullable Exchange partitioning,
     boolean needsWholeKeys,
+    boolean hasLinearTable,
     StageKey key,
     StageEstimate estimate) {
 
@@ -141,6 +144,14 @@ public record Stage(
         && source.getExchange().slot() != Batch.ROW_NUMBER_SLOT
         && !needsWholeKeys
         && replacements.values().stream().allMatch(Steps::isRepeatable);
+  }
+
+  /**
+   * Returns whether several tasks may run one part of the scans, each with a part of the first
+   * table.
+   */
+  public boolean hasSplittableTable() {
+    return hasLinearTable && !needsWholeKeys && isRepeatable();
   }
 
   /** Returns the owners of the keys of the first lookup, or null if it has no constant prefix. */

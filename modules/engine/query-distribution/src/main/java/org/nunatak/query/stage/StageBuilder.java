@@ -81,6 +81,10 @@ final class StageBuilder {
   private double wholeTableBytes;
   private double localNodeCount;
   private boolean needsWholeKeys;
+
+  /** See {@link Stage#hasLinearTable}. */
+  private @Nullable ExchangeStep linearTable;
+
   private @Nullable ExchangeStep source;
   private @Nullable Exchange partitioning;
   private @Nullable Grid grid;
@@ -463,8 +467,21 @@ final class StageBuilder {
     correction *= table.correction;
   }
 
-  /** Replaces {@code planned} by a hash join with the rows of {@code table}. */
-  void addHashJoin(Step planned, Function<Pipeline, Step> joinFactory, StageBuilder table) {
+  /**
+   * Replaces {@code planned}, which {@code isNested} in the next step, by a hash join with the rows
+   * of {@code table}.
+   */
+  void addHashJoin(
+      Step planned, boolean isNested, Function<Pipeline, Step> joinFactory, StageBuilder table) {
+    if (!isNested
+        && source == null
+        && linearTable == null
+        && table.source != null
+        && !table.source.isBroadcast()
+        && table.steps.size() == 1
+        && table.steps.getFirst().equals(table.source)) {
+      linearTable = table.source;
+    }
     if (table.source != null && table.source.isBroadcast()) {
       addWholeTable(table);
     } else {
@@ -574,6 +591,10 @@ final class StageBuilder {
                 traits.getComparedSlots()),
             buildPipeline(List.of()));
     output.setEstimatedRowCount(rowCount);
+    if (linearTable != null) {
+      tableInputs.remove(linearTable);
+      tableInputs.addFirst(linearTable);
+    }
     stages.add(
         new Stage(
             source,
@@ -585,6 +606,7 @@ final class StageBuilder {
             rowLimit,
             partitioning,
             needsWholeKeys,
+            linearTable != null,
             key,
             estimateStage(
                 taskWork,
@@ -599,6 +621,7 @@ final class StageBuilder {
           new JoinCosts.PulledInput(nodeCount, valueCount, exchange instanceof Exchange.Broadcast));
     }
     needsWholeKeys = false;
+    linearTable = null;
     pieceNanos = 0;
     heldRowCount = 0;
     groupedRowCount = 0;
