@@ -32,3 +32,4 @@ Independent testers (models) found these. Each test failed before its fix.
 | After a `restore` had failed on a damaged directory, the next one sometimes got 409 | The command closed its connection and exited, while the node was still ending the job | It ends the stream without its last frame, and waits for the refusal | `AdminCommandsTest` |
 | With right clocks and late messages, `tests/history` found commits with a time 2.3 s before their requests. A read of a time in between would have included them | A sample of a voter's clock is extrapolated for at most a second, so the median stood still while the leader kept its majority by keep-alive messages | With outdated samples the time continues from `ClockReference`, as it does for two disagreeing clocks. Marking it unknown would refuse times after every such stall | `VoterClocksTest` |
 | In `tests/history`, a `load` through a node that had just joined failed with a stack trace | That node listed no members yet | It answers 503, which the loader repeats | `LoadServiceTest` |
+| In `tests/history`, a cancelled job was listed as running by another node | A list waits for the current snapshot, which on a quiet cluster passed a job's record only with the next commit or checkpoint | The leader acknowledges the start and the end of a job once every snapshot has them | `LateChangeTest` |

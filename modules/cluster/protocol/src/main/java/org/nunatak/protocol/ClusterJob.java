@@ -41,6 +41,14 @@ public record ClusterJob(
     this(id, version, ownerNodeId, heldPosition, state, 0, 0);
   }
 
+  /**
+   * Returns false if this version only records progress. Any other must be in every later snapshot,
+   * up to which a node applies the log before it lists jobs. The rounds of an archive need not be.
+   */
+  public boolean mayStartOrEnd() {
+    return version == 1 || heldPosition == NO_HOLD;
+  }
+
   public ClusterJob withoutOwner() {
     return new ClusterJob(id, version, NO_OWNER, heldPosition, state);
   }

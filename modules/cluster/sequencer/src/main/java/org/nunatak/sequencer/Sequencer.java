@@ -319,8 +319,16 @@ public final class Sequencer implements AutoCloseable {
         LeaderMethods.BEGIN_TIMELINE,
         Policy.COMMITTED,
         (leader, request) -> leader.getLoads().beginTimeline(request));
-    registerChange(
-        LeaderMethods.PUT_JOB, Policy.COMMITTED, (leader, job) -> leader.getJobs().putJob(job));
+    register(
+        LeaderMethods.PUT_JOB.rpcMethod(),
+        (leader, request) ->
+            leader
+                .getChanges()
+                .submitChange(
+                    LeaderMethods.PUT_JOB,
+                    request,
+                    request.arguments().mayStartOrEnd() ? Policy.VISIBLE : Policy.COMMITTED,
+                    leader.getJobs()::putJob));
     registerChange(
         LeaderMethods.REMOVE_JOB, Policy.COMMITTED, (leader, id) -> leader.getJobs().removeJob(id));
     registerChange(

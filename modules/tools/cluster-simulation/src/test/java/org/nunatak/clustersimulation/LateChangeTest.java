@@ -59,6 +59,23 @@ final class LateChangeTest {
     assertThat(fetchMetadata().roles()).isEmpty();
   }
 
+  /** A node lists the jobs once it has applied the current snapshot. */
+  @Test
+  void everyLaterSnapshotIncludesTheStartAndTheEndOfAJob() {
+    startCluster(3);
+    Gateway gateway = followers.getFirst().getSession().getNode().getGateway();
+    long timestamp =
+        simulation.await(gateway.requestTimestamp(gateway.getSnapshotTicket(), TIMEOUT));
+
+    for (ClusterJob job : List.of(new ClusterJob(7, 1, 1, timestamp, new byte[0]), createJob(2))) {
+      submitChange(LeaderMethods.PUT_JOB, job);
+
+      long previousTimestamp = timestamp;
+      timestamp = simulation.await(gateway.requestTimestamp(gateway.getSnapshotTicket(), TIMEOUT));
+      assertThat(timestamp).isGreaterThan(previousTimestamp);
+    }
+  }
+
   @Test
   void aRepeatedChangeOfBindingsGetsItsFirstOutcome() {
     startCluster(3);
