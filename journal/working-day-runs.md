@@ -63,6 +63,28 @@ and the reason is unknown. The stall of the first 10 s ended [the growing heap](
 
 **Question.** Which threads use the cores and wait for them in each step, and what do the stages of large joins wait for, alone and in the working day? Half of a load's CPU time is unexplained.
 
+**The load failed twice.** At the end of its merge, two disks were full: three replica groups had counted as slow at the start, and got all their segments last and at once.
+A second load on that cluster lost an attempt after 180 s, for a cause that no log named. So the profiles are of c4fd8ed8 with 10 billion triples, on quiet hosts (2 to 3% withheld).
+
+| Step | Result |
+|---|---|
+| The load | 480 s and 8.4 us per triple. The tunnels took 1.2 cores per machine, and threads waited for cores although a third were idle |
+| The working day | Queries 13.8; 98. Commits 24; 161. The night took 95 s |
+| Large joins alone; in the day | 3.7 s; 8.7 s. The slowest node of a scan took 2.5 times the mean, and the triangles spilled 16 GB |
+| Peaks | 43,100 queries/s, which the three drivers limited; 16,300 commits/s |
+
 ## The stand-in, with and without profiles
 
 **Question.** On 200 machines with 2 billion triples, are fetch trees over a quarter slower than read copies in profiles, with repeated and with varied shapes? Profiles stay only if they are in both.
+
+The build was 05ad1b1d, the machines had 4 cores, and the median host withheld 12 to 17% of the demand. Cells are the range over windows of 10 s, beside 2,000 commits/s.
+
+| Queries: p50; p99 | Varied shapes | Repeated shapes |
+|---|---|---|
+| Fetch trees alone, from 20 s after the load | 14.5 to 16; 61 to 66 | 15 to 16; 56 to 69 |
+| With profiles, from 70 s after a restart | 20 to 26; 85 to 795 | 17 to 22; 60 to 78 |
+
+**Fetch trees are not slower, so the profiles go.** The profiles were still filling after three minutes, and served at most a quarter of the queries. Once settled, those of 0.4.0 gave 12.5; 50 with repeated shapes, which trees miss by a quarter.
+
+- Commits took 35 to 39 ms at the median, of which delivery had 16 to 18. The load took 131 s, with half of the cores idle. Large joins alone took 1.45 s.
+- The working day is void: the host of one driver withheld half of its demand, and that driver fell 19 s behind while the nodes took 40 to 80 ms per commit.
