@@ -39,6 +39,19 @@ One node, 20 million triples, medians in ms on a busy machine. The column of 0.5
 | `new-identifier` | 1,331 | 1.1 | 1.1 |
 | `exists-expression` | A scan per outer row | 532 | 820 |
 
+## Precise numbers and times
+
+Doubles with 17 digits and times with microseconds are minted, so their IDs have no order, and a range filter decoded every value of its predicate.
+A prefix of the value in the ID would also serve `ORDER BY`, but changes minting, the density of IDs and every stored format. So the text index got one token per such term instead, with six digits or the minute.
+Like a text search, it serves up to 16,384 matches in the whole lexicon. Documents of 0.5.0 lack the token, and disable the search rather than force a rebuild.
+
+| One node, a million values, ms | Inline values | Minted values |
+|---|---|---|
+| `?v < 1e-4`, 100 rows | 2 | 14; 647 on 8 nodes of 0.5.0 |
+| Five minutes, 127 rows | 61 | 13; 1,267 likewise |
+
+The 61 ms showed that inline times had the margin of dates, three days on each side, and that a constant with microseconds gave no key range. Both are exact now.
+
 ## Mistakes
 
 - The first seeds of a path's end reused the slot of its start as scratch. `Distinct` on the unit row passes all live columns on, so the start was bound, and rows were lost. `SelectiveQueryTest` found it.
@@ -50,6 +63,6 @@ One node, 20 million triples, medians in ms on a busy machine. The column of 0.5
 |---|---|---|
 | A self-join before a selective pattern | The bad plan no longer appears at 2 or 20 million triples, but nothing prevents it | Let `KeyedScan` look past lookups, also in stages |
 | `MAX`, `ORDER BY` and wide ranges of minted numbers and times | Their IDs have no order | Page through the value tokens, as ranked search does through hits |
-| A join in the union of 900,000 graphs | Estimates count each copy of a triple, and lookups read all copies | Seek past the copies |
+| A join in the union of 900,000 graphs | Estimates count each copy of a triple unless it is fully bound, and lookups read all copies | Seek past the copies |
 | Instances per class, with inference | Each listed predicate counts as a frequent one, so the closure of all classes seems cheaper | Count the listed predicates themselves |
 | A join on `STRSTARTS(?a, ?b)` | A cross product | An interval join on strings |

@@ -1,10 +1,15 @@
 package org.nunatak.expression;
 
+import com.google.common.collect.Range;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import net.sf.saxon.type.BuiltInAtomicType;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.term.InlineDates;
 import org.nunatak.term.InlineDecimals;
@@ -23,7 +28,10 @@ public final class CandidateIntervals {
   private static final double DOUBLE_MARGIN = 1e-13;
 
   /** Covers the zones of both operands, and the rounding of a date to its local day. */
-  private static final long TIME_MARGIN = 3 * InlineDates.MILLIS_PER_DAY;
+  private static final long DATE_MARGIN = 3 * InlineDates.MILLIS_PER_DAY;
+
+  private static final Range<BigInteger> INLINE_YEARS =
+      Range.closed(BigInteger.ONE, BigInteger.valueOf(9999));
 
   private static final long[] NO_THRESHOLDS =
       LongStream.range(0, 2L * TermIds.TAG_COUNT)
@@ -134,10 +142,19 @@ public final class CandidateIntervals {
   private static long[] findThresholds(Value constant) {
     long[] thresholds = NO_THRESHOLDS.clone();
     if (constant.getKind() == TermKind.TEMPORAL && TermIds.isInline(constant.getId())) {
-      int tag = TermIds.getTag(constant.getId());
-      long millis = InlineDates.getEpochMillis(constant.getId());
-      thresholds[2 * tag] = InlineDates.findLowerBound(tag, millis - TIME_MARGIN);
-      thresholds[2 * tag + 1] = InlineDates.findLowerBound(tag, millis + TIME_MARGIN);
+      setTimeThresholds(
+          thresholds,
+          TermIds.getTag(constant.getId()),
+          InlineDates.getEpochMillis(constant.getId()));
+    } else if (constant.getKind() == TermKind.TEMPORAL) {
+      TimeValue time = TimeValue.fromTerm(constant);
+      if (time != null
+          && time.getPrimitiveType().equals(BuiltInAtomicType.DATE_TIME)
+          && INLINE_YEARS.contains(time.getYear())) {
+        BigDecimal millis = TemporalValues.getEpochSeconds(time).movePointRight(3);
+        setTimeThresholds(
+            thresholds, TermIds.TAG_DATE_TIME, millis.setScale(0, RoundingMode.FLOOR).longValue());
+      }
     } else if (constant.getNumberType() != NumberType.NONE
         && Math.abs(constant.getDouble()) < Float.MAX_VALUE) {
       double value = constant.getDouble();
@@ -150,6 +167,12 @@ public final class CandidateIntervals {
       }
     }
     return thresholds;
+  }
+
+  private static void setTimeThresholds(long[] thresholds, int tag, long epochMillis) {
+    long margin = tag == TermIds.TAG_DATE ? DATE_MARGIN : 0;
+    thresholds[2 * tag] = InlineDates.findLowerBound(tag, epochMillis - margin);
+    thresholds[2 * tag + 1] = InlineDates.findLowerBound(tag, epochMillis + margin + 1);
   }
 
   /** Returns the distance from {@code value} within which a promoted number may equal it. */

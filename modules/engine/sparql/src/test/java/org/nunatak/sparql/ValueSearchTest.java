@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.query.distributed.DistributionMode;
 
 /** Compares filters on numbers and times that are too precise for an inline ID with their scans. */
@@ -48,6 +49,9 @@ class ValueSearchTest {
       triples.append(
           ":s%d :score '%s'^^xsd:double ; :time '%s'^^xsd:dateTime .\n"
               .formatted(index, 2 * random.nextDouble() - 1, time));
+    }
+    for (int second = 34_000; second < 38_000; second++) {
+      triples.append(":s1 :second '%s'^^xsd:dateTime .\n".formatted(START.plusSeconds(second)));
     }
     cluster.runUpdate("INSERT DATA { %s }".formatted(triples));
     cluster.getCluster().waitUntilSettled();
@@ -97,6 +101,18 @@ class ValueSearchTest {
     } finally {
       DifferentialTest.setMode(cluster, DistributionMode.AUTO);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10:00:00Z", "12:00:00.000+02:00", "09:59:59.999001", "09:59:59.999999Z"})
+  void readsOnlyTheInlineTimesOfARange(String start) {
+    String query =
+        createQuery(
+            ":second",
+            "?v >= '2024-01-01T%s'^^xsd:dateTime && ?v < '2024-01-01T10:00:09.000001Z'^^xsd:dateTime"
+                .formatted(start));
+    assertThat(cluster.selectLines(query)).hasSize(10);
+    assertThat(cluster.analyzeQuery(query)).containsPattern(SMALL_SCAN);
   }
 
   /** The second branch has only one of the two comparisons that the first one searches for. */

@@ -172,6 +172,10 @@ final class CostModel {
         && !stopsEarly) {
       cost += ExchangeCost.estimateObjectLookup(rowCount, inputs.heapByteLimit());
     }
+    // The counts include each graph's copy of a triple, of which a merge of graphs returns one.
+    if (hasKeys && boundSlots.containsAll(quad.scope().certain())) {
+      rowCount = Math.min(rowCount, input.rowCount());
+    }
     @Nullable Origin[] origins = new Origin[input.origins().length];
     for (int position = 0; position < IndexOrder.COLUMN_COUNT; position++) {
       if (Operands.isVariable(quad.operands()[position])) {
