@@ -1,5 +1,7 @@
 package org.nunatak.clustersimulation;
 
+import org.jspecify.annotations.Nullable;
+
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,7 +74,7 @@ final class Loaders {
   }
 
   /** Retracts only present statements, and adds about half of them again. */
-  private Change toReplacement(Change draft) {
+  Change toReplacement(Change draft) {
     ReferenceModel history = context.history();
     if (history.getPosition() < draft.baseSnapshot()) {
       return draft;
@@ -197,13 +199,8 @@ final class Loaders {
   CompletableFuture<Void> publishLoad(Load load, List<BulkCommits.Receipt> receipts) {
     Change change = load.change;
     context.history().registerLoad(load.loadId, change);
-    long[] scope = createScope(change.retractions());
-    BulkCommits.RetractionCheck check =
-        change.retractions().isEmpty()
-            ? null
-            : new BulkCommits.RetractionCheck(
-                change.baseSnapshot(), scope, change.isReplacement(), new long[0]);
-    IdempotencyKey key = writers.drawKey(change);
+    BulkCommits.RetractionCheck check = createCheck(change);
+IdempotencyKey key = writers.drawKey(change);
     BulkCommits.Publication publication =
         new BulkCommits.Publication(
             receipts,
@@ -221,12 +218,16 @@ final class Loaders {
         .thenAccept(_ -> {});
   }
 
+  static BulkCommits.@Nullable RetractionCheck createCheck(Change change) {
+    return change.retractions().isEmpty() ? null : new BulkCommits.RetractionCheck(change.baseSnapshot(), createScope(change.retractions()), change.isReplacement(), new long[0]);
+  }
+
   private static long[] createScope(List<Key> quads) {
     return PatternSet.createScope().addPatterns(Quads.flatten(quads)).toArray();
   }
 
   /** Another node, or another run of the same one, takes the load over. */
-  private static BulkCommit findCommit(Load load, Gateway gateway) {
+  static BulkCommit findCommit(Load load, Gateway gateway) {
     return load.session.isAlive() && gateway.equals(load.session.getNode().getGateway())
         ? load.commit
         : gateway.getBulkCommits().resumeLoad(load.loadId);

@@ -13,7 +13,8 @@ final class Workload {
   private final Readers readers;
   private final Writers writers;
   private final Loaders loaders;
-  private final LastingNames names;
+  private final TruthfulHolds holds;
+private final LastingNames names;
   private final TruthfulChanges metadataChanges;
   private int runningRequestCount;
   private boolean isStopped;
@@ -25,6 +26,7 @@ final class Workload {
     readers = new Readers(context, checkers, vocabulary);
     writers = new Writers(context, checkers, vocabulary, readers);
     loaders = new Loaders(context, writers);
+holds = new TruthfulHolds(context, readers, writers, loaders);
     names = new LastingNames(context, readers);
     metadataChanges = new TruthfulChanges(context);
   }
@@ -45,7 +47,9 @@ final class Workload {
     return loaders;
   }
 
-  LastingNames getNames() {
+  TruthfulHolds getHolds() { return holds; }
+
+LastingNames getNames() {
     return names;
   }
 
@@ -74,6 +78,7 @@ final class Workload {
         "load",
         context.scenario().loadInterval(),
         session -> loaders.runLoad(session, random.nextInt(2) * 4, random.nextInt(5) > 0));
+repeatRequest("held load", context.scenario().loadInterval().multipliedBy(3), holds::runHeldLoad);
   }
 
   void stop() {
