@@ -128,6 +128,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Parsers that drop or rewrite nothing](strict-parsing.md)
 - [Replacing a graph by its difference, and undo](replacement.md)
 - [Backup, check and change feed](backup.md)
+- [Checking a load before it is published](held-loads.md)
 - [Jobs on shared storage, and the archive](backup-jobs.md)
 - [Incremental backups that no cluster has verified](backup-verification.md)
 - [Timestamps after a restore or a recovery](timelines.md)
