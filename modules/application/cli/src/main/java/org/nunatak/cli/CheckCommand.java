@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.CheckProgress;
 import org.nunatak.admin.CheckReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,13 +31,17 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    CheckReport report =
-        endpoint
-            .createClient()
-            .createRequest("POST", "/check")
-            .addParameter("snapshot", snapshot)
-            .addParameter("replica-timeout", replicaTimeout)
-            .sendForJson(CheckReport.class);
+    NodeClient client = endpoint.createClient();
+    CheckReport report;
+    try (ProgressLine progress = new ProgressLine()) {
+      progress.startPolling(() -> describeProgress(client));
+      report =
+          client
+              .createRequest("POST", "/check")
+              .addParameter("snapshot", snapshot)
+              .addParameter("replica-timeout", replicaTimeout)
+              .sendForJson(CheckReport.class);
+    }
     if (!report.problems().isEmpty()) {
       throw new CommandException(
           "the check of snapshot %d failed:\n  %s"
@@ -50,5 +55,27 @@ final class CheckCommand implements Callable<Integer> {
         report.termCount(),
         report.rangeCount());
     return 0;
+  }
+
+  private static String describeProgress(NodeClient client) {
+    try {
+      CheckProgress[] checks =
+          client.createRequest("GET", "/check").sendForJson(CheckProgress[].class);
+      if (checks.length == 0) {
+        return "";
+      }
+      CheckProgress check = checks[checks.length - 1];
+      return String.format(
+          Locale.ROOT,
+          "%d of %d ranges, %,d rows, %,d terms%s",
+          check.completedTaskCount(),
+          check.taskCount(),
+          check.rowCount(),
+          check.termCount(),
+          check.awaitedNode().isEmpty() ? "" : "; waiting for " + check.awaitedNode());
+    } catch (IOException | CommandException _) {
+      // The check's own request reports a failure, and an earlier release lacks the route.
+      return "";
+    }
   }
 }

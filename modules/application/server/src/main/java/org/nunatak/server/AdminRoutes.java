@@ -64,6 +64,7 @@ record AdminRoutes(
         createHandler("check", BULK_OPERATION_BYTES, this::checkSnapshot),
         "snapshot",
         "replica-timeout");
+    routes.add("GET", "/check", Role.ADMIN, exchange -> exchange.sendJson(service.listChecks()));
     routes.add(
         "GET",
         "/export",

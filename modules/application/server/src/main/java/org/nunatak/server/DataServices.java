@@ -161,7 +161,12 @@ final class DataServices implements AutoCloseable {
     statementCounter = new StatementCounter(sparqlService, gateway.getMemory());
 
     BackupService backupService =
-        new BackupService(adminService, bulkWriters, graphScanner, settings.createStorageRoots());
+        new BackupService(
+            adminService,
+            bulkWriters,
+            loadService.getShuffleServer(),
+            graphScanner,
+            settings.createStorageRoots());
     closer.register(backupService::close);
     JobMetrics.registerMetrics(backupService.getJobs(), registry);
     AdminRoutes adminRoutes =

@@ -116,6 +116,7 @@ class SecurityTest {
                   "DELETE /shapes",
                   "POST /decommission",
                   "POST /upgrade/finalize",
+                  "GET /check",
                   "POST /check",
                   "DELETE /snapshots",
                   "POST /backup",

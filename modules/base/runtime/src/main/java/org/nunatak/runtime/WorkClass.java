@@ -44,6 +44,8 @@ public enum WorkClass {
   /** Backups, exports and the archive. */
   BACKUP(0.25, 2),
 
+  /** The scans of a consistency check. */
+  CHECK(1, 1),
   TEXT_INDEX(0.25, 1),
 
   SCRUB(1.0 / 32, 1);

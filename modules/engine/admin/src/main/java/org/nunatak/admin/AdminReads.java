@@ -36,14 +36,17 @@ import org.nunatak.storage.key.Key;
 public final class AdminReads implements AutoCloseable {
   public static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
-  private static final int CORES_PER_THREAD = 4;
+  static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int MAX_PARALLELISM = 16;
 
   private final Gateway gateway;
-  private final ExecutorService scanExecutor = createExecutor("admin-scan-");
+  private final ExecutorService scanExecutor = createExecutor("admin-scan-", CORE_COUNT);
+
+  /** A check fills its queue, and some of its scans wait for lookups. */
+  private final ExecutorService checkExecutor = createExecutor("admin-check-", 2 * CORE_COUNT);
 
   /** Separate from the scans, which wait for lookups. */
-  private final ExecutorService lookupExecutor = createExecutor("admin-lookup-");
+  private final ExecutorService lookupExecutor = createExecutor("admin-lookup-", CORE_COUNT);
 
   AdminReads(Gateway gateway) {
     this.gateway = gateway;
@@ -61,6 +64,11 @@ public final class AdminReads implements AutoCloseable {
   public <Q, R> RangeReader.Operation<Q, R> registerScan(
       RpcMethod<Q, R> method, RangeReader.Handler<Q, R> handler) {
     return gateway.getRangeReader().register(method, scanExecutor, handler);
+  }
+
+  <Q, R> RangeReader.Operation<Q, R> registerCheck(
+      RpcMethod<Q, R> method, RangeReader.Handler<Q, R> handler) {
+    return gateway.getRangeReader().register(method, checkExecutor, handler);
   }
 
   <Q, R> RangeReader.Operation<Q, R> registerLookup(
@@ -174,11 +182,11 @@ public final class AdminReads implements AutoCloseable {
   @Override
   public void close() {
     scanExecutor.shutdownNow();
+    checkExecutor.shutdownNow();
     lookupExecutor.shutdownNow();
   }
 
-  private static ExecutorService createExecutor(String namePrefix) {
-    int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD);
+  private static ExecutorService createExecutor(String namePrefix, int threadCount) {
     return ThreadPools.createElasticPool(
         threadCount, Duration.ofMinutes(1), ThreadClass.BACKGROUND.createDaemonFactory(namePrefix));
   }

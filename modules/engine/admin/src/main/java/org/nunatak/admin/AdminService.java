@@ -2,6 +2,7 @@ package org.nunatak.admin;
 
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.nunatak.gateway.Gateway;
@@ -101,6 +102,11 @@ public final class AdminService implements AutoCloseable {
    */
   public CheckReport checkSnapshot(Snapshot snapshot, Duration replicaTimeout, Deadline deadline) {
     return checker.checkSnapshot(snapshot.getTimestamp(), replicaTimeout, deadline);
+  }
+
+  /** Returns the checks that this node coordinates, oldest first. */
+  public List<CheckProgress> listChecks() {
+    return checker.listChecks();
   }
 
   /** Writes all statements as N-Quads. */

@@ -3,10 +3,15 @@ package org.nunatak.admin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.Keyspace;
@@ -14,6 +19,8 @@ import org.nunatak.protocol.Span;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.WorkAccount;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.IriTemplates;
@@ -23,26 +30,45 @@ import org.nunatak.term.TermIds;
 final class ConsistencyChecker {
   private static final int PROBLEM_LIMIT = 100;
 
+  /** Each task waits for the slowest replica of its range, so a node needs several per core. */
+  private static final int TASKS_PER_NODE = 2 * AdminReads.CORE_COUNT;
+
+  private static final int MAX_PARALLELISM = 1024;
+  private static final int TERM_BATCHES_PER_READ = 8;
+
   private final AdminReads reads;
   private final TermReader termReader;
+  private final List<Check> runningChecks = new CopyOnWriteArrayList<>();
   private final RangeReader.Operation<Boolean, StatementCheck.Result> statementRead;
   private final RangeReader.Operation<TermCheck.Request, TermCheck.Result> termRead;
 
   ConsistencyChecker(AdminReads reads, TermReader termReader) {
     this.reads = reads;
     this.termReader = termReader;
+    WorkAccount account = reads.getGateway().getBackgroundScheduler().getAccount(WorkClass.CHECK);
+    TermCheck termCheck = new TermCheck(reads, account);
     statementRead =
-        reads.registerScan(
+        reads.registerCheck(
             RpcMethod.ofBulk("admin.digestStatements", Boolean.class, StatementCheck.Result.class),
-            new StatementCheck(new TermCheck(reads))::digestStatements);
+            new StatementCheck(termCheck, account)::digestStatements);
     termRead =
-        reads.registerScan(
+        reads.registerCheck(
             RpcMethod.ofBulk("admin.digestTerms", TermCheck.Request.class, TermCheck.Result.class),
-            TermCheck::digestTerms);
+            termCheck::digestTerms);
   }
 
   CheckReport checkSnapshot(long snapshot, Duration replicaTimeout, Deadline deadline) {
-    return new Check(snapshot, replicaTimeout, deadline).run();
+    Check check = new Check(snapshot, replicaTimeout, deadline);
+    runningChecks.add(check);
+    try {
+      return check.run();
+    } finally {
+      runningChecks.remove(check);
+    }
+  }
+
+  List<CheckProgress> listChecks() {
+    return runningChecks.stream().map(Check::getProgress).toList();
   }
 
   private final class Check {
@@ -52,11 +78,24 @@ final class ConsistencyChecker {
     private final List<String> problems = new ArrayList<>();
     private final Map<Keyspace, Digest> digests = new ConcurrentHashMap<>();
     private final AtomicReference<Digest> namedDigest = new AtomicReference<>(Digest.EMPTY);
+    private final AtomicInteger completedTaskCount = new AtomicInteger();
+    private final LongAdder verifiedTermCount = new LongAdder();
+    private volatile int taskCount;
 
     Check(long snapshot, Duration replicaTimeout, Deadline deadline) {
       this.snapshot = snapshot;
       this.deadline = deadline;
       poll = new ReplicaPoll(reads, snapshot, replicaTimeout, deadline, this::addProblem);
+    }
+
+    CheckProgress getProgress() {
+      return new CheckProgress(
+          reads.toTimestamp(snapshot),
+          completedTaskCount.get(),
+          taskCount,
+          digests.values().stream().mapToLong(Digest::count).sum(),
+          verifiedTermCount.sum(),
+          poll.findAwaitedNode());
     }
 
     CheckReport run() {
@@ -74,7 +113,16 @@ final class ConsistencyChecker {
         Span span = Span.ofShard(shard);
         tasks.add(() -> checkShard(span, termCounts[span.getFirstShard()]));
       }
-      AdminReads.runInParallel(tasks, 2 * cluster.getNodes().size(), Runnable::run);
+      taskCount = tasks.size();
+      // Neighboring ranges often share their nodes.
+      Collections.shuffle(tasks, new SplittableRandom(snapshot));
+      AdminReads.runInParallel(
+          tasks,
+          Math.min(TASKS_PER_NODE * cluster.getNodes().size(), MAX_PARALLELISM),
+          task -> {
+            task.run();
+            completedTaskCount.incrementAndGet();
+          });
 
       Digest subjectDigest = digests.getOrDefault(Keyspace.SPO, Digest.EMPTY);
       for (IndexOrder order : IndexOrder.values()) {
@@ -143,9 +191,12 @@ final class ConsistencyChecker {
     }
 
     private void checkShard(Span span, long termCount) {
+      boolean hasBatches =
+          reads.getGateway().getTransport().getClusterVersion().getActiveVersion() >= 6;
       for (long index = 0; index < termCount; ) {
         deadline.checkActive();
-        TermCheck.Request request = new TermCheck.Request(index, termCount);
+        TermCheck.Request request =
+            new TermCheck.Request(index, termCount, hasBatches ? TERM_BATCHES_PER_READ - 1 : 0);
         Map<String, TermCheck.Result> results = poll.readReplicas(termRead, span, _ -> request);
         Digest digest = results.values().iterator().next().digest();
         if (results.values().stream().anyMatch(result -> !result.digest().equals(digest))) {
@@ -159,6 +210,7 @@ final class ConsistencyChecker {
           }
         });
         index += digest.count();
+        verifiedTermCount.add(digest.count());
       }
     }
 

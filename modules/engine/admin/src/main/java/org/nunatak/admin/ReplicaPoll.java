@@ -1,6 +1,9 @@
 package org.nunatak.admin;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -30,6 +33,7 @@ final class ReplicaPoll {
   private final Deadline deadline;
   private final Consumer<String> problemHandler;
   private final Set<Long> failedNodeIds = ConcurrentHashMap.newKeySet();
+  private final Multiset<Peer> awaitedPeers = ConcurrentHashMultiset.create();
 
   /**
    * Creates a poll.
@@ -70,9 +74,11 @@ final class ReplicaPoll {
         NodeInfo node = reads.getGateway().getClusterState().findNode(nodeId);
         if (node != null && !failedNodeIds.contains(nodeId)) {
           Q request = createRequest.apply(futures.isEmpty());
-          futures.put(
-              node.peer(),
-              operation.readFrom(node.peer(), snapshot, spans, request, AdminReads.READ_TIMEOUT));
+          awaitedPeers.add(node.peer());
+          CompletableFuture<R> response =
+              operation.readFrom(node.peer(), snapshot, spans, request, AdminReads.READ_TIMEOUT);
+          response.whenComplete((_, _) -> awaitedPeers.remove(node.peer()));
+          futures.put(node.peer(), response);
         }
       }
       if (futures.isEmpty()) {
@@ -90,11 +96,25 @@ final class ReplicaPoll {
     }
   }
 
+  /** Returns the address of the node that has over half of the unanswered reads, or "". */
+  String findAwaitedNode() {
+    Multiset<Peer> peers = ImmutableMultiset.copyOf(awaitedPeers);
+    return peers.elementSet().stream()
+        .filter(peer -> 2 * peers.count(peer) > peers.size())
+        .map(ReplicaPoll::formatAddress)
+        .findAny()
+        .orElse("");
+  }
+
+  private static String formatAddress(Peer peer) {
+    return peer.host() + ":" + peer.port();
+  }
+
   private <R> Map<String, R> collectResponses(
       Map<Peer, CompletableFuture<R>> futures, boolean isLastAttempt) {
     Map<String, R> responses = new LinkedHashMap<>();
     futures.forEach((peer, future) -> {
-      String address = peer.host() + ":" + peer.port();
+      String address = formatAddress(peer);
       try {
         responses.put(address, AdminReads.waitFor(future, deadline));
       } catch (StoreException failure) {

@@ -1,17 +1,17 @@
 package org.nunatak.admin;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.Lexicon;
-import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
-import org.nunatak.protocol.SpanSet;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
+import org.nunatak.runtime.Since;
+import org.nunatak.runtime.WorkAccount;
 import org.nunatak.term.InlineLiterals;
 import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
@@ -22,10 +22,18 @@ import org.nunatak.term.TermIds;
 final class TermCheck {
   private static final int SAMPLE_SIZE = 5;
   private static final int LOOKUP_BYTE_LIMIT = 256 << 10;
-  private static final int READ_BYTE_LIMIT = 1 << 20;
+  private static final int BATCH_BYTE_LIMIT = 1 << 20;
 
-  /** Selects terms of a shard. */
-  record Request(long firstIndex, long endIndex) {}
+  // The approximate CPU time of verifying a term, and of resolving an ID.
+  private static final long NANOS_PER_TERM = 700;
+  private static final long NANOS_PER_ID = 200;
+
+  /**
+   * Selects terms of a shard.
+   *
+   * @param extraBatchCount the batches that the read covers after the first
+   */
+  record Request(long firstIndex, long endIndex, @Since(6) int extraBatchCount) {}
 
   /**
    * Samples of the IDs in statements.
@@ -49,35 +57,45 @@ final class TermCheck {
   }
 
   private final RangeReader.Operation<long[], IdSamples> resolveRead;
+  private final WorkAccount account;
 
-  TermCheck(AdminReads reads) {
+  TermCheck(AdminReads reads, WorkAccount account) {
+    this.account = account;
     resolveRead =
         reads.registerLookup(
             RpcMethod.ofBulk("admin.resolveIds", long[].class, IdSamples.class),
             (read, _, ids) -> sampleLocalIds(read.getLexicon(), ids));
   }
 
-  /** Blocks on lexicon reads. */
+  /** Resolves the ascending {@code ids}. Blocks on lexicon reads. */
   IdSamples sampleIds(long[] ids, long snapshot) {
     List<Long> untemplatedIds = new ArrayList<>();
     List<Long> unresolvedIds = new ArrayList<>();
-    LongOpenHashSet mintedIds = new LongOpenHashSet();
+    LongArrayList[] idsByShard = new LongArrayList[TermIds.SHARD_COUNT];
+    Arrays.setAll(idsByShard, _ -> new LongArrayList());
+    long previousId = TermIds.UNBOUND;
     for (long id : ids) {
-      if (TermIds.isMinted(id)) {
-        mintedIds.add(id);
-      } else if (TermIds.isTemplated(id)) {
-        mintedIds.add(IriTemplates.getTemplateId(id));
-      } else if (!TermIds.isInline(id)) {
-        unresolvedIds.add(id);
+      long mintedId = TermIds.isTemplated(id) ? IriTemplates.getTemplateId(id) : id;
+      if (!TermIds.isMinted(mintedId)) {
+        if (!TermIds.isInline(id)) {
+          unresolvedIds.add(id);
+        }
+      } else if (mintedId != previousId) {
+        idsByShard[TermIds.getShard(mintedId)].add(mintedId);
+        previousId = mintedId;
       }
     }
-    if (!mintedIds.isEmpty()) {
-      long[] lookupIds = mintedIds.longStream().sorted().toArray();
+    List<Span> shardSpans =
+        IntStream.range(0, idsByShard.length)
+            .filter(shard -> !idsByShard[shard].isEmpty())
+            .mapToObj(Span::ofShard)
+            .toList();
+    if (!shardSpans.isEmpty()) {
       AdminReads.waitFor(
               resolveRead.read(
                   snapshot,
-                  List.of(Span.ofAll(Keyspace.LEXICON)),
-                  spans -> selectIds(lookupIds, SpanSet.of(spans)),
+                  shardSpans,
+                  spans -> selectIds(idsByShard, spans),
                   AdminReads.READ_TIMEOUT))
           .forEach(part -> {
             unresolvedIds.addAll(part.response().unresolvedIds());
@@ -88,19 +106,31 @@ final class TermCheck {
   }
 
   /** Digests a prefix of the requested terms of the shard in {@code spans}. */
-  static Result digestTerms(LocalRead read, List<Span> spans, Request request) {
+  Result digestTerms(LocalRead read, List<Span> spans, Request request) {
     int shard = spans.getFirst().getFirstShard();
-    TermBatch terms =
-        TermReader.readTerms(
-            read.getLexicon(), shard, request.firstIndex(), request.endIndex(), READ_BYTE_LIMIT);
-    long[] foundIds = read.getLexicon().findIds(terms);
+    Digest digest = Digest.EMPTY;
+    List<Long> ambiguousIds = new ArrayList<>();
+    long index = request.firstIndex();
+    for (int batch = 0; batch <= request.extraBatchCount() && index < request.endIndex(); batch++) {
+      TermBatch terms =
+          TermReader.readTerms(
+              read.getLexicon(), shard, index, request.endIndex(), BATCH_BYTE_LIMIT);
+      digest = digest.add(digestBatch(read.getLexicon(), terms, shard, index, ambiguousIds));
+      index += terms.getCount();
+    }
+    account.acquireNanos(digest.count() * NANOS_PER_TERM);
+    return new Result(digest, ambiguousIds);
+  }
+
+  private static Digest digestBatch(
+      Lexicon lexicon, TermBatch terms, int shard, long firstIndex, List<Long> ambiguousIds) {
+    long[] foundIds = lexicon.findIds(terms);
     byte[] data = terms.data();
     long hashSum = 0;
-    List<Long> ambiguousIds = new ArrayList<>();
     for (int i = 0; i < terms.getCount(); i++) {
       int start = terms.getStart(i);
       int end = terms.getEnd(i);
-      long id = TermIds.createMintedId(data[start], request.firstIndex() + i, shard);
+      long id = TermIds.createMintedId(data[start], firstIndex + i, shard);
       hashSum += Digest.hashQuad(id, TermBytes.computeHash(data, start, end), 0, 0);
       boolean isAmbiguous =
           foundIds[i] != id || InlineLiterals.encode(data, start, end) != TermIds.UNBOUND;
@@ -108,14 +138,18 @@ final class TermCheck {
         ambiguousIds.add(id);
       }
     }
-    return new Result(new Digest(terms.getCount(), hashSum), ambiguousIds);
+    return new Digest(terms.getCount(), hashSum);
   }
 
-  private static long[] selectIds(long[] ids, SpanSet spans) {
-    return Arrays.stream(ids).filter(id -> spans.containsShard(TermIds.getShard(id))).toArray();
+  private static long[] selectIds(LongArrayList[] idsByShard, List<Span> spans) {
+    LongArrayList ids = new LongArrayList();
+    spans.stream().flatMapToInt(Span::getShards).forEach(shard -> ids.addAll(idsByShard[shard]));
+    return ids.toLongArray();
   }
 
-  private static IdSamples sampleLocalIds(Lexicon lexicon, long[] ids) {
+  private IdSamples sampleLocalIds(Lexicon lexicon, long[] ids) {
+    // The scans of this node wait for this charge, since those of all nodes wait for the lookup.
+    var _ = account.chargeNanos(ids.length * NANOS_PER_ID);
     LongArrayList unresolvedIds = new LongArrayList();
     LongArrayList untemplatedIds = new LongArrayList();
     lexicon.visitTerms(

@@ -166,6 +166,7 @@ final class AdminCluster implements AutoCloseable {
         new BackupService(
             services.get(index),
             bulkWriters.get(index),
+            loadServices.get(index).getShuffleServer(),
             scanner,
             new StorageRoots(List.of(backupRoot.toString()), null)));
   }

@@ -18,19 +18,24 @@ import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.lexicon.Lexicon;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
 import org.nunatak.runtime.SystemEnvironment;
+import org.nunatak.runtime.WorkAccount;
+import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.LsmStore;
 import org.nunatak.storage.StatementStore;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.segment.SegmentEncoder;
+import org.nunatak.term.IriTemplates;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBytes;
 import org.nunatak.term.TermIds;
+import org.nunatak.term.TermKind;
 
 class ConsistencyCheckerTest {
   @TempDir Path directory;
@@ -105,6 +110,63 @@ class ConsistencyCheckerTest {
 
       assertThat(cluster.checkConsistency().problems())
           .containsExactly("the term of ID " + id + " in OSP maps to another ID");
+    }
+  }
+
+  @Test
+  void reportsAnIdWhoseKindOrTemplateHasNoTerm() throws IOException {
+    try (AdminCluster cluster = new AdminCluster(directory, 1)) {
+      cluster.loadText(AdminCluster.generateQuads(0, 50));
+      TermBatch text =
+          TermBatch.fromNodes(
+              List.of(NodeFactory.createLiteralString("a text that is too long to be inline")));
+      long id = Futures.await(cluster.getGateway().getTermResolver().internMintedTerms(text))[0];
+      long[] quad = Arrays.copyOf(cluster.internQuads(AdminCluster.generateQuads(0, 1)), 4);
+      quad[0] = TermIds.createId(TermIds.TAG_TEMPLATED_IRI, 1000L << 40);
+      quad[2] =
+          TermIds.createMintedId(TermKind.BLANK, TermIds.getCounter(id), TermIds.getShard(id));
+      cluster.commitQuads(quad, new long[0]);
+
+      assertThat(cluster.checkConsistency().problems())
+          .containsExactlyInAnyOrder(
+              "ID " + IriTemplates.getTemplateId(quad[0]) + " in SPO has no term",
+              "ID " + quad[2] + " in OSP has no term");
+    }
+  }
+
+  @Test
+  void namesTheNodeThatItWaitsFor() throws Exception {
+    try (AdminCluster cluster = new AdminCluster(directory, 3)) {
+      cluster.loadText(AdminCluster.generateQuads(0, 500));
+      cluster.nodes.waitUntilSettled();
+      WorkAccount account =
+          cluster
+              .nodes
+              .getNode(2)
+              .getGateway()
+              .getBackgroundScheduler()
+              .getAccount(WorkClass.CHECK);
+      account.setMaxByteRate(1);
+      var _ = account.chargeBytes(1000);
+
+      CompletableFuture<CheckReport> report =
+          CompletableFuture.supplyAsync(cluster::checkConsistency);
+      NodeInfo slowNode =
+          cluster
+              .getGateway()
+              .getClusterState()
+              .findNode(cluster.nodes.getNode(2).getGateway().getNodeId());
+      String address = slowNode.peer().host() + ":" + slowNode.peer().port();
+      while (cluster.getService().listChecks().stream()
+          .noneMatch(check -> check.awaitedNode().equals(address))) {
+        assertThat(report).isNotDone();
+        Thread.sleep(10);
+      }
+      assertThat(report).isNotDone();
+      account.setMaxByteRate(0);
+
+      assertThat(report.get().problems()).isEmpty();
+      assertThat(cluster.getService().listChecks()).isEmpty();
     }
   }
 

@@ -1,7 +1,5 @@
 package org.nunatak.clustersimulation;
 
-import org.jspecify.annotations.Nullable;
-
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
@@ -200,7 +199,7 @@ final class Loaders {
     Change change = load.change;
     context.history().registerLoad(load.loadId, change);
     BulkCommits.RetractionCheck check = createCheck(change);
-IdempotencyKey key = writers.drawKey(change);
+    IdempotencyKey key = writers.drawKey(change);
     BulkCommits.Publication publication =
         new BulkCommits.Publication(
             receipts,
@@ -219,7 +218,13 @@ IdempotencyKey key = writers.drawKey(change);
   }
 
   static BulkCommits.@Nullable RetractionCheck createCheck(Change change) {
-    return change.retractions().isEmpty() ? null : new BulkCommits.RetractionCheck(change.baseSnapshot(), createScope(change.retractions()), change.isReplacement(), new long[0]);
+    return change.retractions().isEmpty()
+        ? null
+        : new BulkCommits.RetractionCheck(
+            change.baseSnapshot(),
+            createScope(change.retractions()),
+            change.isReplacement(),
+            new long[0]);
   }
 
   private static long[] createScope(List<Key> quads) {

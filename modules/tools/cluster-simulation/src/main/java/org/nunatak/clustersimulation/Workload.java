@@ -14,7 +14,7 @@ final class Workload {
   private final Writers writers;
   private final Loaders loaders;
   private final TruthfulHolds holds;
-private final LastingNames names;
+  private final LastingNames names;
   private final TruthfulChanges metadataChanges;
   private int runningRequestCount;
   private boolean isStopped;
@@ -26,7 +26,7 @@ private final LastingNames names;
     readers = new Readers(context, checkers, vocabulary);
     writers = new Writers(context, checkers, vocabulary, readers);
     loaders = new Loaders(context, writers);
-holds = new TruthfulHolds(context, readers, writers, loaders);
+    holds = new TruthfulHolds(context, readers, writers, loaders);
     names = new LastingNames(context, readers);
     metadataChanges = new TruthfulChanges(context);
   }
@@ -47,9 +47,11 @@ holds = new TruthfulHolds(context, readers, writers, loaders);
     return loaders;
   }
 
-  TruthfulHolds getHolds() { return holds; }
+  TruthfulHolds getHolds() {
+    return holds;
+  }
 
-LastingNames getNames() {
+  LastingNames getNames() {
     return names;
   }
 
@@ -78,7 +80,8 @@ LastingNames getNames() {
         "load",
         context.scenario().loadInterval(),
         session -> loaders.runLoad(session, random.nextInt(2) * 4, random.nextInt(5) > 0));
-repeatRequest("held load", context.scenario().loadInterval().multipliedBy(3), holds::runHeldLoad);
+    repeatRequest(
+        "held load", context.scenario().loadInterval().multipliedBy(3), holds::runHeldLoad);
   }
 
   void stop() {

@@ -69,9 +69,9 @@ final class TermMinter {
   private static final Duration LOGGING_RETRY_DELAY = Duration.ofMillis(500);
 
   /** A replica applies a batch of this size in about a millisecond. */
-  private static final int BATCH_TERM_LIMIT = 4_096;
+  private static final int BATCH_TERM_LIMIT = TermResolver.ORDERED_TERM_LIMIT;
 
-  private static final int BATCH_BYTE_LIMIT = 512 << 10;
+  private static final int BATCH_BYTE_LIMIT = TermResolver.ORDERED_BYTE_LIMIT;
 
   /** From this count on, each repetition whose number is a power of 2 is logged. */
   private static final int MIN_LOGGED_REPETITION_COUNT = 4;

@@ -5,6 +5,12 @@ import org.nunatak.term.TermBatch;
 
 /** The non-blocking form of {@link TermDictionary}, with the same contracts. Thread-safe. */
 public interface TermResolver {
+  /** Up to this many new terms of one shard are minted in the order of their request. */
+  int ORDERED_TERM_LIMIT = 4_096;
+
+  /** That also requires the terms before the last one to have fewer bytes than this. */
+  int ORDERED_BYTE_LIMIT = 512 << 10;
+
   CompletableFuture<long[]> findIds(TermBatch terms, long snapshot);
 
   /**

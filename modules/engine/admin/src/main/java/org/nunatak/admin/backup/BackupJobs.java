@@ -148,12 +148,15 @@ final class BackupJobs {
     return writer.writeBackup(
         store,
         plan,
+        // The tasks of the lexicon are the last and the longest.
         tasks ->
-            dispatcher.runTasks(
-                job,
-                WRITE_INDEX,
-                tasks.stream().map(task -> new WriteTask(shared, task)).toList(),
-                request -> workers.listReplicas(request.task().span())),
+            dispatcher
+                .runTasks(
+                    job,
+                    WRITE_INDEX,
+                    tasks.reversed().stream().map(task -> new WriteTask(shared, task)).toList(),
+                    request -> workers.listReplicas(request.task().span()))
+                .reversed(),
         contents -> {
           awaitEarlierBackups(job, plan.position());
           checkObjects(job, shared, contents);

@@ -27,6 +27,7 @@ import org.nunatak.admin.storage.SharedLocation;
 import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.shuffle.ShuffleServer;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.GraphScanner;
@@ -66,7 +67,11 @@ public final class BackupService implements AutoCloseable {
   private final JobService jobs;
 
   public BackupService(
-      AdminService admin, BulkWriters bulkWriters, GraphScanner scanner, StorageRoots roots) {
+      AdminService admin,
+      BulkWriters bulkWriters,
+      ShuffleServer shuffleServer,
+      GraphScanner scanner,
+      StorageRoots roots) {
     this.admin = admin;
     this.bulkWriters = bulkWriters;
     this.scanner = scanner;
@@ -87,7 +92,7 @@ public final class BackupService implements AutoCloseable {
     changeCollector = new ChangeCollector(reads, roots, dispatcher, indexWriter);
     histories = new ArchiveHistories(gateway, roots);
     admin.getHistory().setArchiveSource(histories::findHistory);
-    restoreLoader = new RestoreLoader(reads, bulkWriters, roots, dispatcher);
+    restoreLoader = new RestoreLoader(reads, bulkWriters, shuffleServer, roots, dispatcher);
     streamedRestores = new StreamedRestoreJobs(gateway);
     loadJobs = new LoadJobs(gateway, roots, dispatcher);
     jobs = new JobService(gateway, this::prepareLocation, this::runJob, restoreLoader::discardRows);

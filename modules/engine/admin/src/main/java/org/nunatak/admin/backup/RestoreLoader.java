@@ -3,16 +3,20 @@ package org.nunatak.admin.backup;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.admin.StatementReader;
+import org.nunatak.admin.job.JobState;
 import org.nunatak.admin.job.RunningJob;
 import org.nunatak.admin.job.TaskDispatcher;
 import org.nunatak.admin.storage.ObjectStore;
@@ -21,6 +25,11 @@ import org.nunatak.admin.storage.StorageRoots;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.protocol.LoadMethods.RunSetAddress;
+import org.nunatak.load.protocol.LoadSummary;
+import org.nunatak.load.shuffle.SharedRuns;
+import org.nunatak.load.shuffle.Shuffle;
+import org.nunatak.load.shuffle.ShuffleServer;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.load.write.KeySampler;
@@ -66,7 +75,8 @@ final class RestoreLoader {
   record StagedRows(
       List<BulkCommits.Receipt> receipts, BulkCommits.@Nullable RetractionCheck check) {}
 
-  private record OpenWriter(long jobVersion, BulkWriter writer, AtomicInteger taskCount) {}
+  private record OpenWriter(
+      long jobVersion, BulkWriter writer, AtomicInteger taskCount, List<SharedRuns> sharedRuns) {}
 
   private static final RpcMethod<TermTask, Empty> MINT_TERMS =
       RpcMethod.ofBulk("admin.mintTerms", TermTask.class, Empty.class);
@@ -77,8 +87,17 @@ final class RestoreLoader {
   private static final RpcMethod<WriterTask, StagedRows> STAGE_ROWS =
       RpcMethod.ofBulk("admin.stageRows", WriterTask.class, StagedRows.class);
 
+  /** Needs cluster version 6. */
+  private static final RpcMethod<WriterTask, RunSetAddress> SHARE_ROWS =
+      RpcMethod.ofBulk("admin.shareRows", WriterTask.class, RunSetAddress.class);
+
+  /** Deletes the runs of a completed shuffle, which take as much space as the restored rows. */
+  private static final RpcMethod<WriterTask, Empty> RELEASE_ROWS =
+      RpcMethod.ofBulk("admin.releaseRows", WriterTask.class, Empty.class);
+
   private final AdminReads reads;
   private final BulkWriters bulkWriters;
+  private final ShuffleServer shuffleServer;
   private final StorageRoots roots;
   private final TaskDispatcher dispatcher;
   private final Object longTermLock = new Object();
@@ -87,7 +106,12 @@ final class RestoreLoader {
   private final Map<Long, OpenWriter> writersByJob = new HashMap<>();
 
   RestoreLoader(
-      AdminReads reads, BulkWriters bulkWriters, StorageRoots roots, TaskDispatcher dispatcher) {
+      AdminReads reads,
+      BulkWriters bulkWriters,
+      ShuffleServer shuffleServer,
+      StorageRoots roots,
+      TaskDispatcher dispatcher) {
+    this.shuffleServer = shuffleServer;
     this.reads = reads;
     this.bulkWriters = bulkWriters;
     this.roots = roots;
@@ -95,6 +119,13 @@ final class RestoreLoader {
     dispatcher.registerWorkCounter(this::countRows);
     dispatcher.registerTask(MINT_TERMS, this::runTermTask);
     dispatcher.registerTask(SORT_ROWS, this::sortRows);
+    dispatcher.registerTask(SHARE_ROWS, this::shareRows);
+    dispatcher.registerTask(
+        RELEASE_ROWS,
+        task -> {
+          closeWriter(openWriter(task.attemptId()));
+          return Empty.INSTANCE;
+        });
     dispatcher.registerTask(SAMPLE_ROWS, task -> new Samples(getWriter(task).finishSorting()));
     dispatcher.registerTask(
         STAGE_ROWS,
@@ -151,7 +182,10 @@ final class RestoreLoader {
     try (Snapshot base = reads.openSnapshot(OptionalLong.empty())) {
       long loadId = Futures.await(commit.getLoadId());
       List<StagedRows> staged =
-          callWriters(job, STAGE_ROWS, attemptId, taskCounts, loadId, base.getTimestamp());
+          taskCounts.elementSet().size() > 1
+                  && reads.getGateway().getTransport().getClusterVersion().getActiveVersion() >= 6
+              ? List.of(shuffleRows(job, attemptId, taskCounts, loadId, base.getTimestamp()))
+              : callWriters(job, STAGE_ROWS, attemptId, taskCounts, loadId, base.getTimestamp());
       loadIdSaver.accept(loadId);
       Futures.await(
           commit.publishLoad(
@@ -175,17 +209,76 @@ final class RestoreLoader {
     }
   }
 
+  /** Merges the runs of all nodes once, so that the replicas get disjoint segments. */
+  private StagedRows shuffleRows(
+      RunningJob job,
+      AttemptId attemptId,
+      Multiset<Long> taskCounts,
+      long loadId,
+      long baseSnapshot) {
+    Shuffle shuffle =
+        new Shuffle(
+            reads.getGateway(),
+            loadId,
+            Set.copyOf(callWriters(job, SHARE_ROWS, attemptId, taskCounts, loadId, baseSnapshot)),
+            /* isWholeLoad= */ true);
+    Shuffle.Result result;
+    try {
+      result =
+          dispatcher.awaitStatefulWork(
+              job,
+              taskCounts.elementSet(),
+              CompletableFuture.supplyAsync(shuffle::stageRows, Thread::startVirtualThread),
+              () ->
+                  new JobState.TaskCounts(shuffle.getCompletedTaskCount(), shuffle.getTaskCount()));
+    } finally {
+      shuffle.cancelShuffle();
+    }
+    var _ = callWriters(job, RELEASE_ROWS, attemptId, taskCounts, loadId, baseSnapshot);
+    return new StagedRows(result.listReceipts(), result.getCheck());
+  }
+
+  private RunSetAddress shareRows(WriterTask task) {
+    BulkWriter writer = getWriter(task);
+    SharedRuns runs =
+        shuffleServer.shareRuns(
+            task.loadId(),
+            writer,
+            () ->
+                new SharedRuns.Metadata(
+                    writer.getRetractionCheck(task.baseSnapshot()), LoadSummary.EMPTY));
+    synchronized (this) {
+      OpenWriter open = writersByJob.get(task.attemptId().jobId());
+      if (open != null && open.writer().equals(writer)) {
+        open.sharedRuns().add(runs);
+      } else {
+        runs.close();
+      }
+    }
+    return new RunSetAddress(task.nodeId(), runs.getRunSetId());
+  }
+
+  private synchronized void closeWriter(OpenWriter open) {
+    open.sharedRuns().forEach(SharedRuns::close);
+    open.writer().close();
+  }
+
   /** Deletes the rows that this node has sorted for a job. */
   synchronized void discardRows(long jobId) {
     OpenWriter open = writersByJob.remove(jobId);
     if (open != null) {
-      open.writer().close();
+      closeWriter(open);
     }
   }
 
   private synchronized long countRows(long jobId) {
     OpenWriter open = writersByJob.get(jobId);
-    return open == null ? 0 : open.writer().getSortedRowCount() + open.writer().getStagedRowCount();
+    if (open == null) {
+      return 0;
+    }
+    double readFraction = open.sharedRuns().stream().mapToDouble(SharedRuns::getReadFraction).sum();
+    return (long) (open.writer().getSortedRowCount() * (1 + readFraction))
+        + open.writer().getStagedRowCount();
   }
 
   private <R> List<R> callWriters(
@@ -273,7 +366,11 @@ final class RestoreLoader {
     if (open == null || open.jobVersion() < attemptId.jobVersion()) {
       discardRows(attemptId.jobId());
       open =
-          new OpenWriter(attemptId.jobVersion(), bulkWriters.createWriter(), new AtomicInteger());
+          new OpenWriter(
+              attemptId.jobVersion(),
+              bulkWriters.createWriter(),
+              new AtomicInteger(),
+              new ArrayList<>());
       writersByJob.put(attemptId.jobId(), open);
     } else if (open.jobVersion() > attemptId.jobVersion()) {
       throw new StoreException(StoreException.Code.UNAVAILABLE, "a later attempt has begun");

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.nunatak.admin.AdminReads;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.dictionary.TermResolver;
 import org.nunatak.load.write.ReplicaDiskSpace;
 import org.nunatak.protocol.TermShards;
 import org.nunatak.runtime.StoreException;
@@ -24,9 +25,9 @@ import org.nunatak.term.TermIds;
 final class TermRestorer {
 
   /** A batch within these limits is minted as one log record, and so in order. */
-  private static final int BATCH_TERM_LIMIT = 2048;
+  private static final int BATCH_TERM_LIMIT = TermResolver.ORDERED_TERM_LIMIT;
 
-  private static final int BATCH_BYTE_LIMIT = 256 << 10;
+  private static final int BATCH_BYTE_LIMIT = TermResolver.ORDERED_BYTE_LIMIT;
   private static final int PENDING_FRAME_LIMIT = 32;
 
   /** A term is copied several times while it is minted. A larger frame is minted by itself. */

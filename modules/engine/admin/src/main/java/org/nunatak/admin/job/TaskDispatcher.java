@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,8 +27,12 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.StoreException;
@@ -56,7 +61,17 @@ public final class TaskDispatcher implements AutoCloseable {
 
   /** Assumes that the other nodes have as many cores as this one. */
   private static final int TASKS_PER_NODE =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+
+  /**
+   * A repeatable task is overdue after this multiple of the mean duration of the completed ones.
+   */
+  private static final int OVERDUE_FACTOR = 2;
+
+  private static final Duration MIN_OVERDUE_DURATION = Duration.ofSeconds(2);
+
+  /** Overdue tasks get a second attempt only once at most one of this many nodes is busy. */
+  private static final int NODES_PER_STRAGGLER = 8;
 
   /** The tasks of all jobs hold at most this part of a node's heap. Further ones are queued. */
   private static final int TASK_HEAP_DIVISOR = 10;
@@ -140,7 +155,8 @@ public final class TaskDispatcher implements AutoCloseable {
 
   /**
    * Runs tasks that are harmless to repeat, and returns their results in order. It reuses the
-   * results and running calls of equal tasks of earlier attempts since the last checkpoint.
+   * results and running calls of equal tasks of earlier attempts since the last checkpoint. The
+   * last tasks of a slow node get a second attempt on another, and the loser may outlast the job.
    *
    * @param preferredNodes the nodes of which one runs a task, if any of them is available
    */
@@ -167,6 +183,43 @@ public final class TaskDispatcher implements AutoCloseable {
       List<Q> tasks,
       Function<Q, List<Long>> preferredNodes) {
     return new Batch<>(job, method, tasks, preferredNodes, /* isRepeatable= */ false).runTasks();
+  }
+
+  /**
+   * Waits for {@code work}, which uses the state of earlier stateful tasks on {@code nodeIds}, and
+   * fails if one of them does.
+   *
+   * @param taskCounts gives the progress of {@code work}
+   */
+  public <R> R awaitStatefulWork(
+      RunningJob job,
+      Set<Long> nodeIds,
+      CompletableFuture<R> work,
+      Supplier<JobState.TaskCounts> taskCounts) {
+    Thread thread = Thread.currentThread();
+    work.whenComplete((_, _) -> LockSupport.unpark(thread));
+    WorkSampler sampler = new WorkSampler(job);
+    JobState.TaskCounts recorded = new JobState.TaskCounts(0, 0);
+    while (true) {
+      boolean isDone = work.isDone();
+      JobState.TaskCounts current = taskCounts.get();
+      job.addPlannedTasks(Math.toIntExact(current.plannedCount() - recorded.plannedCount()));
+      LongStream.range(recorded.completedCount(), current.completedCount())
+          .forEach(_ -> job.recordCompletedTask());
+      recorded = current;
+      if (isDone) {
+        return Futures.await(work);
+      }
+      job.saveProgress();
+      sampler.sampleWork(nodeIds);
+      for (long nodeId : nodeIds) {
+        if (workers.hasFailed(nodeId, STATEFUL_TIMEOUT) || sampler.resetNodeIds.contains(nodeId)) {
+          throw new StoreException(
+              StoreException.Code.UNAVAILABLE, "node %d has failed or restarted".formatted(nodeId));
+        }
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
   }
 
   @Override
@@ -196,7 +249,39 @@ public final class TaskDispatcher implements AutoCloseable {
         .hash();
   }
 
-  private record Call<R>(int taskIndex, long nodeId, CompletableFuture<R> response) {}
+  private record Call<R>(
+      int taskIndex, long nodeId, CompletableFuture<R> response, long startNanos) {}
+
+  /** Records the growth of the nodes' work counters as the progress of a job. */
+  private final class WorkSampler {
+    /** The nodes whose counter has returned to 0, since they have lost their state. */
+    final Set<Long> resetNodeIds = ConcurrentHashMap.newKeySet();
+
+    private final RunningJob job;
+    private final Map<Long, Long> workCountsByNode = new ConcurrentHashMap<>();
+    private long lastSampleNanos = System.nanoTime() - WORK_SAMPLE_INTERVAL.toNanos();
+
+    WorkSampler(RunningJob job) {
+      this.job = job;
+    }
+
+    void sampleWork(Set<Long> nodeIds) {
+      if (System.nanoTime() - lastSampleNanos < WORK_SAMPLE_INTERVAL.toNanos()) {
+        return;
+      }
+      lastSampleNanos = System.nanoTime();
+      for (long nodeId : nodeIds) {
+        callNode(nodeId, COUNT_WORK, job.getId(), STATEFUL_TIMEOUT)
+            .thenAccept(count -> {
+              Long previousCount = workCountsByNode.put(nodeId, count);
+              job.recordWork(previousCount == null ? 0 : count - previousCount);
+              if (count == 0 && previousCount != null && previousCount > 0) {
+                resetNodeIds.add(nodeId);
+              }
+            });
+      }
+    }
+  }
 
   /** The repeatable tasks that a job has started. Only the job's thread uses it. */
   private static final class TaskHistory {
@@ -220,10 +305,11 @@ public final class TaskDispatcher implements AutoCloseable {
 
     private final Map<Integer, Completion<R>> completionsByIndex = new TreeMap<>();
     private final Thread thread = Thread.currentThread();
-    private final Map<Long, Long> workCountsByNode = new ConcurrentHashMap<>();
+    private final WorkSampler sampler;
     private final TaskHistory history;
     private final List<HashCode> taskHashes;
-    private long lastSampleNanos = System.nanoTime() - WORK_SAMPLE_INTERVAL.toNanos();
+    private final Set<Integer> repeatedIndexes = new HashSet<>();
+    private final LongSummaryStatistics durationNanos = new LongSummaryStatistics();
     private String lastProblem = "";
 
     Batch(
@@ -237,6 +323,7 @@ public final class TaskDispatcher implements AutoCloseable {
       this.tasks = tasks;
       this.preferredNodes = preferredNodes;
       this.isRepeatable = isRepeatable;
+      sampler = new WorkSampler(job);
       history = getHistory(job);
       taskHashes =
           isRepeatable ? tasks.stream().map(task -> hashTask(method, task)).toList() : List.of();
@@ -248,7 +335,11 @@ public final class TaskDispatcher implements AutoCloseable {
       while (completionsByIndex.size() < tasks.size()) {
         job.saveProgress();
         startCalls();
-        sampleWork();
+        if (isRepeatable) {
+          repeatOverdueTasks();
+        } else {
+          sampler.sampleWork(runningCounts.elementSet());
+        }
         if (calls.stream().noneMatch(call -> call.response().isDone())) {
           LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
@@ -268,22 +359,41 @@ public final class TaskDispatcher implements AutoCloseable {
             taskIndex, new Completion<>(earlier.nodeId(), earlier.response().resultNow()));
         job.recordReusedTask();
       } else {
-        addCall(new Call<>(taskIndex, earlier.nodeId(), earlier.response()));
+        addCall(new Call<>(taskIndex, earlier.nodeId(), earlier.response(), earlier.startNanos()));
       }
     }
 
-    private void sampleWork() {
-      if (isRepeatable || System.nanoTime() - lastSampleNanos < WORK_SAMPLE_INTERVAL.toNanos()) {
+    private void repeatOverdueTasks() {
+      if (!pendingIndexes.isEmpty() || durationNanos.getCount() == 0) {
         return;
       }
-      lastSampleNanos = System.nanoTime();
-      for (long nodeId : runningCounts.elementSet()) {
-        callNode(nodeId, COUNT_WORK, job.getId(), STATEFUL_TIMEOUT)
-            .thenAccept(count -> {
-              Long previousCount = workCountsByNode.put(nodeId, count);
-              job.recordWork(previousCount == null ? 0 : count - previousCount);
-            });
+      List<Long> availableIds = listAvailableNodeIds();
+      Set<Long> stragglerIds =
+          calls.stream()
+              .filter(call -> !repeatedIndexes.contains(call.taskIndex()))
+              .map(Call::nodeId)
+              .collect(Collectors.toSet());
+      if (stragglerIds.size() > Math.ceilDiv(availableIds.size(), NODES_PER_STRAGGLER)) {
+        return;
       }
+      double overdueNanos =
+          Math.max(MIN_OVERDUE_DURATION.toNanos(), OVERDUE_FACTOR * durationNanos.getAverage());
+      List<Long> otherIds =
+          availableIds.stream().filter(nodeId -> !stragglerIds.contains(nodeId)).toList();
+      for (Call<R> call : List.copyOf(calls)) {
+        if (!otherIds.isEmpty()
+            && System.nanoTime() - call.startNanos() > overdueNanos
+            && !repeatedIndexes.contains(call.taskIndex())
+            && tryStartCall(call.taskIndex(), otherIds)) {
+          repeatedIndexes.add(call.taskIndex());
+        }
+      }
+    }
+
+    private List<Long> listAvailableNodeIds() {
+      return listCandidateNodeIds().stream()
+          .filter(nodeId -> !failedNodeIds.contains(nodeId))
+          .toList();
     }
 
     /**
@@ -298,36 +408,38 @@ public final class TaskDispatcher implements AutoCloseable {
     }
 
     private void startCalls() {
-      List<Long> availableIds =
-          listCandidateNodeIds().stream()
-              .filter(nodeId -> !failedNodeIds.contains(nodeId))
-              .toList();
+      List<Long> availableIds = listAvailableNodeIds();
       if (availableIds.isEmpty() && !failedNodeIds.isEmpty()) {
         throw new StoreException(
             StoreException.Code.UNAVAILABLE, "no node can run the job's tasks; " + lastProblem);
       }
       for (Iterator<Integer> indexes = pendingIndexes.iterator();
           indexes.hasNext() && calls.size() < availableIds.size() * TASKS_PER_NODE; ) {
-        int taskIndex = indexes.next();
-        List<Long> preferredIds =
-            preferredNodes.apply(tasks.get(taskIndex)).stream()
-                .filter(nodeId -> !isRepeatable || availableIds.contains(nodeId))
-                .toList();
-        long nodeId =
-            Collections.min(
-                preferredIds.isEmpty() ? availableIds : preferredIds,
-                Comparator.comparingInt(runningCounts::count));
-        if (runningCounts.count(nodeId) < TASKS_PER_NODE) {
+        if (tryStartCall(indexes.next(), availableIds)) {
           indexes.remove();
-          startCall(taskIndex, nodeId);
         }
       }
     }
 
-    private void startCall(int taskIndex, long nodeId) {
+    /** Returns false if the nodes that may run the task are fully occupied. */
+    private boolean tryStartCall(int taskIndex, List<Long> availableIds) {
+      Q task = tasks.get(taskIndex);
+      List<Long> preferredIds =
+          preferredNodes.apply(task).stream()
+              .filter(nodeId -> !isRepeatable || availableIds.contains(nodeId))
+              .toList();
+      long nodeId =
+          Collections.min(
+              preferredIds.isEmpty() ? availableIds : preferredIds,
+              Comparator.comparingInt(runningCounts::count));
+      if (runningCounts.count(nodeId) >= TASKS_PER_NODE) {
+        return false;
+      }
       Duration timeout = isRepeatable ? TASK_TIMEOUT : NO_TIMEOUT;
       addCall(
-          new Call<>(taskIndex, nodeId, callNode(nodeId, method, tasks.get(taskIndex), timeout)));
+          new Call<>(
+              taskIndex, nodeId, callNode(nodeId, method, task, timeout), System.nanoTime()));
+      return true;
     }
 
     private void addCall(Call<R> call) {
@@ -341,7 +453,12 @@ public final class TaskDispatcher implements AutoCloseable {
     }
 
     private boolean tryEndCall(Call<R> call) {
-      if (call.response().isCompletedExceptionally()) {
+      if (completionsByIndex.containsKey(call.taskIndex())) {
+        // The other attempt has won, but this one occupies its node until it ends.
+        if (!call.response().isDone()) {
+          return false;
+        }
+      } else if (call.response().isCompletedExceptionally()) {
         handleFailure(call, StoreException.from(call.response().exceptionNow()));
       } else if (call.response().isDone()) {
         completionsByIndex.put(
@@ -350,6 +467,8 @@ public final class TaskDispatcher implements AutoCloseable {
           history.callsByTaskHash.put(taskHashes.get(call.taskIndex()), call);
           history.completedTaskHashes.add(taskHashes.get(call.taskIndex()));
         }
+        pendingIndexes.remove(call.taskIndex());
+        durationNanos.accept(System.nanoTime() - call.startNanos());
         job.recordCompletedTask();
       } else if (workers.hasFailed(
           call.nodeId(), isRepeatable ? FAILOVER_TIMEOUT : STATEFUL_TIMEOUT)) {

@@ -7,9 +7,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +65,58 @@ class JobServiceTest {
       slowResult.complete(0L);
       assertThat(harness.awaitEnd(jobId).status()).isEqualTo("succeeded");
       assertThat(startCount).hasValue(1);
+    }
+  }
+
+  @Test
+  void anotherNodeRepeatsTheLastTasksOfASlowNode() throws Exception {
+    CompletableFuture<Long> slowResult = new CompletableFuture<>();
+    try (JobHarness harness = new JobHarness(directory, 2)) {
+      harness.dispatchers.getFirst().registerTask(JobHarness.TASK, number -> number);
+      harness.dispatchers.getLast().registerTask(JobHarness.TASK, _ -> slowResult.join());
+      List<Long> numbers = LongStream.range(0, 40).boxed().toList();
+      CompletableFuture<List<Long>> results = new CompletableFuture<>();
+
+      long jobId =
+          harness.startJob(
+              LONG_TIMEOUT,
+              job -> {
+                results.complete(
+                    harness
+                        .dispatchers
+                        .getFirst()
+                        .runTasks(job, JobHarness.TASK, numbers, _ -> List.of()));
+                return JobHarness.RESULT;
+              });
+
+      assertThat(harness.awaitEnd(jobId).status()).isEqualTo("succeeded");
+      assertThat(results).isCompletedWithValue(numbers);
+    } finally {
+      slowResult.complete(-1L);
+    }
+  }
+
+  @Test
+  void workOnTheStateOfANodeFailsWhenThatIsLost() throws Exception {
+    try (JobHarness harness = new JobHarness(directory, 1)) {
+      TaskDispatcher dispatcher = harness.dispatchers.getFirst();
+      AtomicLong workCount = new AtomicLong(3);
+      dispatcher.registerWorkCounter(_ -> Math.max(0, workCount.decrementAndGet()));
+
+      long jobId =
+          harness.startJob(
+              LONG_TIMEOUT,
+              job ->
+                  dispatcher.awaitStatefulWork(
+                      job,
+                      Set.of(harness.nodes.getGateway(0).getNodeId()),
+                      new CompletableFuture<JobResult>(),
+                      () -> new JobState.TaskCounts(2, 5)));
+
+      JobReport report =
+          harness.awaitJob(jobId, job -> job.problem().contains("has failed or restarted"));
+      assertThat(report.completedTaskCount()).isEqualTo(2);
+      assertThat(report.taskCount()).isEqualTo(5);
     }
   }
 

@@ -490,4 +490,8 @@ public final class LoadService implements AutoCloseable {
     groups.close();
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
   }
+
+  public ShuffleServer getShuffleServer() {
+    return shuffleServer;
+  }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,8 @@ public final class Shuffle {
   private final List<Source> sources;
   private final boolean isWholeLoad;
   private final Deadline deadline = Deadline.createUnlimited();
+  private volatile int taskCount;
+  private final Set<Span> stagedSpans = ConcurrentHashMap.newKeySet();
 
   /** Unless {@code isWholeLoad}, other segments may have the same keys as {@code runSets}. */
   public Shuffle(Gateway gateway, long loadId, Set<RunSetAddress> runSets, boolean isWholeLoad) {
@@ -98,6 +101,7 @@ public final class Shuffle {
           descriptions.stream().flatMap(description -> description.metadata().stream()).toList();
       RetractionCheck check = combineChecks(metadata);
       List<Span> spans = planSpans(descriptions);
+      taskCount = spans.size();
       List<ReceiptSequence> receipts =
           runTasks(spans, descriptions, isWholeLoad && check != null && check.isReplacement());
       callSources(ShuffleMethods.COMPLETE_SHUFFLE);
@@ -116,6 +120,15 @@ public final class Shuffle {
     } finally {
       deadline.cancel();
     }
+  }
+
+  /** Returns 0 until {@link #stageRows} has planned the tasks. */
+  public int getTaskCount() {
+    return taskCount;
+  }
+
+  public int getCompletedTaskCount() {
+    return stagedSpans.size();
   }
 
   /** Makes {@link #stageRows} fail, unless it has completed. */
@@ -206,6 +219,7 @@ public final class Shuffle {
             Futures.await(callSource(worker, ShuffleMethods.POLL_TASK, task), deadline).receipts();
       }
       queue.recordResult(span, receipts);
+      stagedSpans.add(span);
     }
   }
 
