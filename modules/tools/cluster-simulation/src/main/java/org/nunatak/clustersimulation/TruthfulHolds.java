@@ -36,8 +36,7 @@ import org.nunatak.storage.key.Key;
  */
 final class TruthfulHolds {
   private static final int MAX_HOLD_MILLIS = 12_000;
-  private static final StoreException ABORT =
-      new StoreException(StoreException.Code.CANCELLED, "the client aborts the load");
+
   private static final HeldLoad.Verifier NO_ASSERTIONS =
       (_, _) -> CompletableFuture.completedFuture(null);
 
@@ -90,7 +89,9 @@ final class TruthfulHolds {
                     }))
         .exceptionally(error -> {
           StoreException failure = StoreException.from(error);
-          throw String.valueOf(failure.getMessage()).contains("is not held") ? ABORT : failure;
+          throw String.valueOf(failure.getMessage()).contains("is not held")
+              ? createAbortException()
+              : failure;
         });
   }
 
@@ -128,7 +129,7 @@ final class TruthfulHolds {
                         "abort late",
                         _ -> {
                           load.commit().setKeptAlive(false);
-                          load.commit().abortLoad(ABORT);
+                          load.commit().abortLoad(createAbortException());
                           return CompletableFuture.completedFuture(true);
                         }))
                 .thenApply(outcome -> {
@@ -261,7 +262,8 @@ final class TruthfulHolds {
   }
 
   private CompletableFuture<Long> abortLoad(Loaders.Load load) {
-    return callAtSnapshot(pickSession(load), load, (held, _) -> held.abortLoad(ABORT))
+    return callAtSnapshot(
+            pickSession(load), load, (held, _) -> held.abortLoad(createAbortException()))
         .thenApply(timestamp -> {
           throw new IllegalStateException(
               "load %d was never published, but has the timestamp %d"
@@ -306,5 +308,9 @@ final class TruthfulHolds {
 
   private Session pickSession(Loaders.Load load) {
     return Objects.requireNonNullElse(context.cluster().pickSession(), load.session());
+  }
+
+  private static StoreException createAbortException() {
+    return new StoreException(StoreException.Code.CANCELLED, "the client aborts the load");
   }
 }

@@ -377,7 +377,8 @@ public final class TaskDispatcher implements AutoCloseable {
         return;
       }
       double overdueNanos =
-          Math.max(MIN_OVERDUE_DURATION.toNanos(), OVERDUE_FACTOR * durationNanos.getAverage());
+          Math.max(
+              (double) MIN_OVERDUE_DURATION.toNanos(), OVERDUE_FACTOR * durationNanos.getAverage());
       List<Long> otherIds =
           availableIds.stream().filter(nodeId -> !stragglerIds.contains(nodeId)).toList();
       for (Call<R> call : List.copyOf(calls)) {
