@@ -79,4 +79,4 @@ CPU µs per triple on one node with four cores, 6 million triples each into the 
 | Each of three replicas applies, logs, compresses and merges the same terms: 1.3 µs | One writes a shard range's file, and the others import it as a repair does. They need the terms on the heap meanwhile, so that saves at most half |
 | 16 bytes per triple; `generate` takes 18.7 | Not attempted. The [known steps](compact-blocks.md#next) add up to about 1.2 bytes, and the lexicon's tables take 2.7 |
 | A replacement stages all unchanged SPO rows twice, with their terms | Only the collision check needs them. It could test the changed keys against the replaced graphs instead |
-| `undo` of a load, `PUT`, and a restricted user's `revert` sort on one node | `undo` can be a `ScanAction` as `revert` is, once its search for later writes runs on the replicas |
+| `PUT`, a restricted user's `revert`, and an `undo` from the archive sort on one node | The second could first resolve its grants to graph IDs, as `undo` does |

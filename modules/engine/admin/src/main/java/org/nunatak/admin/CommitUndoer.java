@@ -1,5 +1,11 @@
 package org.nunatak.admin;
 
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.load.scan.GraphTransfers;
+import org.nunatak.load.scan.ScanServer;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Map;
@@ -29,16 +35,22 @@ final class CommitUndoer {
 
   private final AdminReads reads;
   private final BulkWriters bulkWriters;
+  private final ScanServer scanServer;
 
-  CommitUndoer(AdminReads reads, BulkWriters bulkWriters) {
+  /** Ends the reading of a commit that its replicas will read instead. */
+  private static final class LargeCommitException extends RuntimeException {}
+
+  CommitUndoer(AdminReads reads, BulkWriters bulkWriters, ScanServer scanServer) {
+    this.scanServer = scanServer;
     this.reads = reads;
     this.bulkWriters = bulkWriters;
   }
 
-  /** With {@code dryRun}, nothing is committed. */
+  /** With {@code dryRun}, nothing is committed. The replicas have a commit that {@code isRetained}. */
   ChangeCounts undoCommit(
       long position,
       CommitSource source,
+      boolean isRetained,
       String user,
       GraphAccess access,
       @Nullable DryRun dryRun,
@@ -47,16 +59,29 @@ final class CommitUndoer {
         InverseChanges inverse = new InverseChanges()) {
       long[] graphIds = findUndoneGraphs(source, access, deadline);
       ChangeTally tally = new ChangeTally();
-      long conflictPosition =
-          source.findLaterWrite(
-              graphIds,
-              base.getTimestamp(),
-              change -> {
-                tally.addChange(change.quad().fourth(), !change.isRetraction());
-                if (dryRun == null) {
-                  inverse.invertChange(change);
-                }
-              });
+      GraphTransfers transfers = new GraphTransfers(scanServer);
+      boolean mayUseReplicas = isRetained && dryRun == null && transfers.isSupported();
+      long conflictPosition;
+      try {
+        conflictPosition =
+            source.findLaterWrite(
+                graphIds,
+                base.getTimestamp(),
+                change -> {
+                  if (mayUseReplicas && tally.getChangeCount() == Transaction.QUAD_LIMIT) {
+                    throw new LargeCommitException();
+                  }
+                  tally.addChange(change.quad().fourth(), !change.isRetraction());
+                  if (dryRun == null) {
+                    inverse.invertChange(change);
+                  }
+                });
+      } catch (LargeCommitException _) {
+        transfers.addReversion(
+            List.of(Span.ofAll(Keyspace.SPO)),
+            new GraphScanner.ChangeSelection(position - 1, graphIds, /* isOneCommit= */ true));
+        conflictPosition = 0;
+      }
       throwIfConflict(position, source, conflictPosition);
       if (tally.isEmpty()) {
         throw new StoreException(
@@ -76,10 +101,16 @@ final class CommitUndoer {
         return tally.getCounts(base.getTimestamp());
       }
       try {
-        return tally.getCounts(inverse.commitChanges(base.getTimestamp(), user, access, deadline));
+        if (transfers.isEmpty()) {
+          return tally.getCounts(inverse.commitChanges(base.getTimestamp(), user, access, deadline));
+        }
+        try (BulkWriter writer = bulkWriters.createWriter()) {
+          writer.setReadableGraphs(access.readable());
+          return transfers.commitAlone(writer, base.getTimestamp(), user, deadline);
+        }
       } catch (StoreException failure) {
         if (failure.getCode() == StoreException.Code.CONFLICT) {
-          // Names the commit after the base snapshot that caused the conflict.
+          // Names the commit that caused the conflict.
           try (Snapshot current = reads.openSnapshot(OptionalLong.empty(), deadline)) {
             throwIfConflict(
                 position, source, source.findLaterWrite(graphIds, current.getTimestamp(), _ -> {}));

@@ -49,7 +49,6 @@ final class SnapshotReverter {
     writer.setReadableGraphs(access.readable());
     ChangeSelector selector =
         new ChangeSelector(PatternSet.WILDCARD, PatternSet.WILDCARD, request.graphIds(), true);
-    ChangeTally tally = new ChangeTally();
     GraphTransfers transfers = new GraphTransfers(scanServer);
     // Unless this node must check or return each statement, the replicas read and sort them.
     if (dryRun == null
@@ -58,11 +57,10 @@ final class SnapshotReverter {
         && transfers.isSupported()) {
       transfers.addReversion(
           selector.listSpans(),
-          new GraphScanner.ChangeSelection(request.targetSnapshot(), request.graphIds()));
-      long timestamp = transfers.commitWith(writer, baseSnapshot, null, null, user, deadline);
-      tally.addCounts(transfers.getCounts());
-      return tally.getCounts(timestamp);
+          new GraphScanner.ChangeSelection(request.targetSnapshot(), request.graphIds(), /* isOneCommit= */ false));
+      return transfers.commitAlone(writer, baseSnapshot, user, deadline);
     }
+    ChangeTally tally = new ChangeTally();
     GraphFilter filter =
         GraphFilter.create(access.readable(), reads.getGateway().getTermResolver(), deadline);
     ObjIntConsumer<long[]> writeCheck = access.createWriteCheck(reads.getGateway().getDictionary());

@@ -39,7 +39,7 @@ public final class UndoService {
     this.reads = reads;
     this.bulkWriters = bulkWriters;
     reverter = new SnapshotReverter(reads, differenceReader, scanServer);
-    undoer = new CommitUndoer(reads, bulkWriters);
+    undoer = new CommitUndoer(reads, bulkWriters, scanServer);
   }
 
   /**
@@ -60,7 +60,7 @@ public final class UndoService {
               archive == null
                   ? retainedCommits.openCommit(position, deadline)
                   : new ArchivedCommit(position, archive, reads, feed, deadline);
-          return undoer.undoCommit(position, source, user, access, dryRun, deadline);
+          return undoer.undoCommit(position, source, archive == null, user, access, dryRun, deadline);
         });
   }
 

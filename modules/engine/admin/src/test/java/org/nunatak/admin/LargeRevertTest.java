@@ -1,5 +1,7 @@
 package org.nunatak.admin;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -53,6 +55,41 @@ class LargeRevertTest {
       assertThat(cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2))
           .isGreaterThan(workNanos);
     }
+  }
+
+  @Test
+  void theReplicasUndoALoadUnlessALaterCommitWroteOneOfItsStatements(@TempDir Path directory) {
+    try (AdminCluster cluster = new AdminCluster(directory, 3)) {
+      cluster.commitText(AdminCluster.generateQuads(0, 10), "");
+      Set<String> earlierLines = exportLines(cluster);
+      long load = cluster.loadText(AdminCluster.generateQuads(0, 20_000));
+      Set<String> loadedLines = exportLines(cluster);
+      long workNanos = cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2);
+
+      ChangeCounts undo = undoCommit(cluster, load);
+      assertThat(undo.addedCount()).isZero();
+      assertThat(undo.retractedCount()).isEqualTo(4 * 19_990);
+      assertThat(exportLines(cluster)).isEqualTo(earlierLines);
+      assertThat(cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2)).isGreaterThan(workNanos);
+
+      ChangeCounts redo = undoCommit(cluster, undo.timestamp());
+      assertThat(redo.addedCount()).isEqualTo(4 * 19_990);
+      assertThat(redo.retractedCount()).isZero();
+      assertThat(exportLines(cluster).equals(loadedLines)).isTrue();
+
+      // Its subject has one of the last IDs, so only the replicas' scan meets it.
+      long rewrite =
+          cluster.commitText("<http://example.org/item/19999> <http://example.org/size> \"19999\"^^<http://www.w3.org/2001/XMLSchema#integer> .\n", "");
+      assertThatThrownBy(() -> undoCommit(cluster, redo.timestamp()))
+          .hasMessageContaining("the later commit " + cluster.getGateway().getTimelines().toTimestamp(rewrite));
+      assertThat(exportLines(cluster).equals(loadedLines)).isTrue();
+    }
+  }
+
+  private static ChangeCounts undoCommit(AdminCluster cluster, long position) {
+    return cluster
+        .createUndoService()
+        .undoCommit(position, "admin", GraphAccess.UNRESTRICTED, null, Deadline.createUnlimited());
   }
 
   private static Set<String> exportLines(AdminCluster cluster) {

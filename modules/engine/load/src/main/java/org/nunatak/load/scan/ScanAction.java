@@ -14,6 +14,9 @@ public sealed interface ScanAction {
   /** Returns whether a writer of the changes needs {@code markReplacement}. */
   boolean isReplacement();
 
+  /** Returns whether a concurrent write of an added statement is a conflict. */
+  boolean guardsAdds();
+
   /** Returns patterns, as in a {@link PatternSet}, that cover the added statements. */
   long[] listAddScope();
 
@@ -31,6 +34,11 @@ public sealed interface ScanAction {
   /** Copies each statement to the graph {@code destinationId}, if any, and may retract it. */
   record Transfer(boolean retracts, boolean isReplacement, @Nullable Long destinationId)
       implements ScanAction {
+    @Override
+    public boolean guardsAdds() {
+      return false;
+    }
+
     @Override
     public long[] listAddScope() {
       return destinationId == null ? new long[0] : GraphTransfers.createGraphPattern(destinationId);
@@ -67,6 +75,11 @@ public sealed interface ScanAction {
     @Override
     public boolean isReplacement() {
       return false;
+    }
+
+    @Override
+    public boolean guardsAdds() {
+      return selection.isOneCommit();
     }
 
     @Override

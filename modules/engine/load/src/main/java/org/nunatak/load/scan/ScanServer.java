@@ -192,6 +192,10 @@ public final class ScanServer implements AutoCloseable {
         deadline,
         (adds, retractions) -> {
           writer.retractQuads(retractions, retractions.length / IndexOrder.COLUMN_COUNT);
+          if (action.guardsAdds()) {
+            // The add wins, and the retraction detects the write.
+            writer.retractQuads(adds, adds.length / IndexOrder.COLUMN_COUNT);
+          }
           if (adds.length > 0) {
             writer.addQuads(adds, adds.length / IndexOrder.COLUMN_COUNT);
           }

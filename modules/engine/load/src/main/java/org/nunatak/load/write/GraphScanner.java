@@ -1,5 +1,7 @@
 package org.nunatak.load.write;
 
+import org.nunatak.runtime.StoreException;
+import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -48,8 +50,10 @@ public final class GraphScanner implements AutoCloseable {
    * The net changes after a pinned snapshot.
    *
    * @param graphIds in ascending order, or null for all graphs
+   * @param isOneCommit whether to select only the changes of the next position, and to fail with
+   *     {@code CONFLICT} if a later commit has written one of their statements
    */
-  public record ChangeSelection(long earlierSnapshot, long @Nullable [] graphIds) {}
+  public record ChangeSelection(long earlierSnapshot, long @Nullable [] graphIds, boolean isOneCommit) {}
 
   private final Gateway gateway;
   private final ExecutorService executor = LoadThreads.createPool("load-scan-", 2);
@@ -192,6 +196,10 @@ public final class GraphScanner implements AutoCloseable {
     LongArrayList adds = new LongArrayList();
     LongArrayList retractions = new LongArrayList();
     long[] quad = new long[WIDTH];
+    long lastPosition =
+        selection.isOneCommit() ? selection.earlierSnapshot() + 1 : read.getTimestamp();
+    Predicate<long[]> hasLaterVersion =
+        read.getView().createChangeTest(lastPosition, read.getTimestamp(), List.of());
     Deque<Span> remainingSpans = new ArrayDeque<>(spans);
     boolean isFull = false;
     while (!isFull && !remainingSpans.isEmpty()) {
@@ -201,14 +209,17 @@ public final class GraphScanner implements AutoCloseable {
               .exportDifferences(
                   order,
                   span.interval(),
-                  selection.earlierSnapshot(),
-                  read.getTimestamp(),
+                  selection.earlierSnapshot(), lastPosition,
                   PAGE_ROW_COUNT);
       for (SegmentReader reader = new SegmentReader(chunk.data()); reader.next(); ) {
         for (int column = 0; column < WIDTH; column++) {
           quad[order.getQuadColumn(column)] = reader.getColumn(column);
         }
         if (graphIds == null || Arrays.binarySearch(graphIds, quad[WIDTH - 1]) >= 0) {
+          if (selection.isOneCommit() && hasLaterVersion.test(quad)) {
+            throw new StoreException(
+                StoreException.Code.CONFLICT, "a later commit wrote a statement of the undone one");
+          }
           LongArrayList quads = reader.isRetraction() ? retractions : adds;
           quads.addElements(quads.size(), quad);
         }
