@@ -1,13 +1,8 @@
 package org.nunatak.admin;
 
-import org.nunatak.load.write.GraphScanner;
-import org.nunatak.load.scan.GraphTransfers;
-import org.nunatak.load.scan.ScanServer;
-import org.nunatak.protocol.Keyspace;
-import org.nunatak.protocol.Span;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -20,9 +15,14 @@ import org.nunatak.gateway.change.ChangeTally;
 import org.nunatak.gateway.change.DryRun;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.scan.GraphTransfers;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
+import org.nunatak.load.write.GraphScanner;
 import org.nunatak.protocol.Attribution;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
@@ -46,7 +46,9 @@ final class CommitUndoer {
     this.bulkWriters = bulkWriters;
   }
 
-  /** With {@code dryRun}, nothing is committed. The replicas have a commit that {@code isRetained}. */
+  /**
+   * With {@code dryRun}, nothing is committed. The replicas have a commit that {@code isRetained}.
+   */
   ChangeCounts undoCommit(
       long position,
       CommitSource source,
@@ -102,7 +104,8 @@ final class CommitUndoer {
       }
       try {
         if (transfers.isEmpty()) {
-          return tally.getCounts(inverse.commitChanges(base.getTimestamp(), user, access, deadline));
+          return tally.getCounts(
+              inverse.commitChanges(base.getTimestamp(), user, access, deadline));
         }
         try (BulkWriter writer = bulkWriters.createWriter()) {
           writer.setReadableGraphs(access.readable());

@@ -57,7 +57,8 @@ final class SnapshotReverter {
         && transfers.isSupported()) {
       transfers.addReversion(
           selector.listSpans(),
-          new GraphScanner.ChangeSelection(request.targetSnapshot(), request.graphIds(), /* isOneCommit= */ false));
+          new GraphScanner.ChangeSelection(
+              request.targetSnapshot(), request.graphIds(), /* isOneCommit= */ false));
       return transfers.commitAlone(writer, baseSnapshot, user, deadline);
     }
     ChangeTally tally = new ChangeTally();

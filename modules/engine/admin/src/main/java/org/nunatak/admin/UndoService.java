@@ -60,7 +60,8 @@ public final class UndoService {
               archive == null
                   ? retainedCommits.openCommit(position, deadline)
                   : new ArchivedCommit(position, archive, reads, feed, deadline);
-          return undoer.undoCommit(position, source, archive == null, user, access, dryRun, deadline);
+          return undoer.undoCommit(
+              position, source, archive == null, user, access, dryRun, deadline);
         });
   }
 

@@ -1,14 +1,14 @@
 package org.nunatak.admin;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +70,8 @@ class LargeRevertTest {
       assertThat(undo.addedCount()).isZero();
       assertThat(undo.retractedCount()).isEqualTo(4 * 19_990);
       assertThat(exportLines(cluster)).isEqualTo(earlierLines);
-      assertThat(cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2)).isGreaterThan(workNanos);
+      assertThat(cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2))
+          .isGreaterThan(workNanos);
 
       ChangeCounts redo = undoCommit(cluster, undo.timestamp());
       assertThat(redo.addedCount()).isEqualTo(4 * 19_990);
@@ -79,9 +80,12 @@ class LargeRevertTest {
 
       // Its subject has one of the last IDs, so only the replicas' scan meets it.
       long rewrite =
-          cluster.commitText("<http://example.org/item/19999> <http://example.org/size> \"19999\"^^<http://www.w3.org/2001/XMLSchema#integer> .\n", "");
+          cluster.commitText(
+              "<http://example.org/item/19999> <http://example.org/size> \"19999\"^^<http://www.w3.org/2001/XMLSchema#integer> .\n",
+              "");
       assertThatThrownBy(() -> undoCommit(cluster, redo.timestamp()))
-          .hasMessageContaining("the later commit " + cluster.getGateway().getTimelines().toTimestamp(rewrite));
+          .hasMessageContaining(
+              "the later commit " + cluster.getGateway().getTimelines().toTimestamp(rewrite));
       assertThat(exportLines(cluster).equals(loadedLines)).isTrue();
     }
   }

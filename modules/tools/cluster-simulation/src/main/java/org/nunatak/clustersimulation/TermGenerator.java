@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
@@ -83,8 +84,13 @@ final class TermGenerator {
         IntStream.range(0, LARGE_BATCH_TERM_COUNT)
             .mapToObj(index -> createLongText(termCount + index))
             .toList();
+    // Their prefixes are omitted in messages, and commits also draw them.
+    List<Node> iris =
+        IntStream.range(0, LARGE_BATCH_TERM_COUNT / 2)
+            .mapToObj(index -> drawIri(2 * (termCount / 2 + index) + 1))
+            .toList();
     termCount += terms.size() / 2;
-    return internTerms(session, terms);
+    return internTerms(session, Stream.concat(terms.stream(), iris.stream()).toList());
   }
 
   /** Returns up to {@code count} earlier quads. A few are drawn so often that changes collide. */

@@ -97,9 +97,11 @@ public final class GraphTransfers {
   }
 
   /** Like {@link #commitWith}, for an empty {@code writer}. Returns the changes of the commit. */
-  public ChangeCounts commitAlone(BulkWriter writer, long snapshot, String user, Deadline deadline) {
+  public ChangeCounts commitAlone(
+      BulkWriter writer, long snapshot, String user, Deadline deadline) {
     long timestamp = commitWith(writer, snapshot, null, null, user, deadline);
-    return new ChangeCounts(timestamp, counts.addedCount(), counts.retractedCount(), counts.graphs());
+    return new ChangeCounts(
+        timestamp, counts.addedCount(), counts.retractedCount(), counts.graphs());
   }
 
   /** Like {@link BulkWriter#commit}, with the transfers as of the pinned {@code snapshot}. */

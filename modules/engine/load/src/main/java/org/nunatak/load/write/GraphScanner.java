@@ -1,7 +1,5 @@
 package org.nunatak.load.write;
 
-import org.nunatak.runtime.StoreException;
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -17,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.QuadPages;
@@ -30,6 +29,7 @@ import org.nunatak.replica.LocalRead;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Empty;
+import org.nunatak.runtime.StoreException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.SegmentReader;
@@ -53,7 +53,8 @@ public final class GraphScanner implements AutoCloseable {
    * @param isOneCommit whether to select only the changes of the next position, and to fail with
    *     {@code CONFLICT} if a later commit has written one of their statements
    */
-  public record ChangeSelection(long earlierSnapshot, long @Nullable [] graphIds, boolean isOneCommit) {}
+  public record ChangeSelection(
+      long earlierSnapshot, long @Nullable [] graphIds, boolean isOneCommit) {}
 
   private final Gateway gateway;
   private final ExecutorService executor = LoadThreads.createPool("load-scan-", 2);
@@ -209,7 +210,8 @@ public final class GraphScanner implements AutoCloseable {
               .exportDifferences(
                   order,
                   span.interval(),
-                  selection.earlierSnapshot(), lastPosition,
+                  selection.earlierSnapshot(),
+                  lastPosition,
                   PAGE_ROW_COUNT);
       for (SegmentReader reader = new SegmentReader(chunk.data()); reader.next(); ) {
         for (int column = 0; column < WIDTH; column++) {
