@@ -46,13 +46,18 @@ On 6 nodes with one replica, 2 million compact triples, no copies and random joi
 The simulation's loads store terms, and every local read of SPO compares the terms of all its rows with the model. A compaction that took the neighbouring term failed 4 of 4 seeds.
 `StoredTermsTest` covers each path, reused IDs and damage, and `CommittedTermsTest` the fetch after a flush.
 
-**One promise of the cache is lost:** that every row gets its terms eventually. Its test committed bare IDs to a cluster that had just started, failed in 3 of 4 runs, and was removed. By the code, such rows stay
-without terms if they are flushed on a node with the whole lexicon, or move before a compaction; which of these the test met was not traced. Fetching at the import would make moves and repairs wait for the lexicon.
-The job below closes both gaps, and should bring back that test (`replicasStoreAndAttachTheTermsOfAllTheirRows`, in `RemoteReadTest` of 43840d7a).
+## Backfill
+
+The cache gave every row its terms eventually. `TermBackfill` restores that for segments without a term section: when no other compaction is due, a replica fetches the terms of one SPO partition, and then rewrites it.
+
+- **Not at the import** of a moved range, which would make moves and repairs wait for the lexicon. For the same reason no compaction waits for a fetch.
+- **A compaction before the backfill** stores no terms if an eighth of its rows lack them. The few terms of its other inputs would make the output look complete.
+- **Free space** must be 1.5 times the SPO order, so that the backfill does not undo what a load has dropped for lack of space.
+- Single terms that are missing from a segment with a section are not found again.
+
+`CommittedTermsTest` upgrades a simulated cluster with restarts, and compares all attached terms with the model. The backfill has not been measured on real machines.
 
 ## Next
 
-- **Nothing adds terms to existing rows**: those of release 0.5.0, of a cluster that has grown from three nodes, or of a failed fetch. A background job should fetch the terms of
-  a slice without a section, and pass them to a compaction of it as its `TermProvider`.
-- **Results that are minted object IRIs** still cost a round. The fetch tree could forward them to the lexicon as leaves, for half a round and no disk.
-- `Star.decodedPredicates` is still sent, but no replica uses it. It is what such forwarding needs.
+- **Results that are minted object IRIs** still cost a round: 0.06 per query. Forwarding them to the lexicon as leaves of the fetch tree would save 0.05 rounds but add calls, so it was not built.
+- `Star.decodedPredicates` is still sent, but no replica uses it.

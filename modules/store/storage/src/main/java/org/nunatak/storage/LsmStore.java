@@ -30,6 +30,7 @@ import org.nunatak.runtime.WorkClass;
 import org.nunatak.runtime.memory.MemoryAccount;
 import org.nunatak.storage.compaction.Compactor;
 import org.nunatak.storage.compaction.RunWriter;
+import org.nunatak.storage.compaction.TermBackfill;
 import org.nunatak.storage.compaction.VersionReconciler;
 import org.nunatak.storage.file.RecoveredFiles;
 import org.nunatak.storage.file.SegmentDirectory;
@@ -557,6 +558,11 @@ public final class LsmStore implements StatementStore {
   public void setTermProviders(TermProvider flushProvider, TermProvider compactionProvider) {
     checkpointer.setTermProvider(flushProvider);
     compactor.setTermProvider(compactionProvider);
+  }
+
+  @Override
+  public void setBackfillSource(TermBackfill.Source source, int byteLimit) {
+    compactor.setBackfillSource(source, byteLimit);
   }
 
   @Override

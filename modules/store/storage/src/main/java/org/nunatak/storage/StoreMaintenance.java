@@ -4,6 +4,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.nunatak.runtime.DiskAccount;
+import org.nunatak.storage.compaction.TermBackfill;
 import org.nunatak.storage.segment.TermProvider;
 
 /** Observes and paces the background work of a store. Thread-safe. */
@@ -41,6 +42,9 @@ public interface StoreMaintenance {
    * the terms of their inputs. The providers must not block.
    */
   void setTermProviders(TermProvider flushProvider, TermProvider compactionProvider);
+
+  /** Lets compactions add up to {@code byteLimit} of terms to each SPO partition without any. */
+  void setBackfillSource(TermBackfill.Source source, int byteLimit);
 
   /** Postpones each compaction for whose input size, in bytes, {@code admission} is false. */
   void setCompactionAdmission(LongPredicate admission);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.nunatak.runtime.DiskAccount;
 import org.nunatak.simulatedruntime.SimulatedNode;
 import org.nunatak.simulatedruntime.Simulation;
+import org.nunatak.storage.compaction.TermBackfill;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.key.KeyInterval;
@@ -81,6 +82,67 @@ final class StoredTermsTest {
     compactStore();
 
     assertThat(countStoredTerms(store, createKeys(0, 100, 1, 3))).isEqualTo(400);
+  }
+
+  @Test
+  void aBackfillAddsTheTermsOfOldRowsAfterAFailureAndDespiteAnEarlierCompaction() {
+    List<Key> keys = new ArrayList<>(createKeys(0, 3000, 1, 2));
+    publishLoad(encodeSegment(keys, TermProvider.NONE));
+    BackfillSource source = new BackfillSource(LEXICON);
+    source.isFailing = true;
+    store.setBackfillSource(source, 1 << 20);
+    store.setTermProviders(LEXICON, TermProvider.NONE);
+    commitKeys(createKeys(0, 3000, 3), 2);
+    keys.addAll(createKeys(0, 3000, 3));
+    store.setWatermark(2);
+    compactStore();
+    assertThat(store.getStatistics().compactedRowCount()).isPositive();
+    assertThat(source.fetchCount).isBetween(1, 2);
+
+    source.isFailing = false;
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(countStoredTerms(store, keys)).isEqualTo(2 * keys.size());
+  }
+
+  @Test
+  void aBackfillWaitsUntilItIsNeededAndEndsIfNoTermCanBeStored() {
+    publishLoad(encodeSegment(createKeys(0, 3000, 1), TermProvider.NONE));
+    BackfillSource source = new BackfillSource(createProvider(_ -> Node.ANY));
+    source.isNeeded = false;
+    store.setBackfillSource(source, 1 << 20);
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(source.fetchCount).isZero();
+
+    source.isNeeded = true;
+    simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(source.fetchCount).isOne();
+    assertThat(store.getStatistics().compactedRowCount()).isZero();
+  }
+
+  private static final class BackfillSource implements TermBackfill.Source {
+    private final TermProvider provider;
+    boolean isNeeded = true;
+    boolean isFailing;
+    int fetchCount;
+
+    BackfillSource(TermProvider provider) {
+      this.provider = provider;
+    }
+
+    @Override
+    public boolean needsStoredTerms() {
+      return isNeeded;
+    }
+
+    @Override
+    public CompletableFuture<TermBatch> fetchTerms(long[] ids, int byteLimit) {
+      fetchCount++;
+      return isFailing
+          ? CompletableFuture.failedFuture(new IllegalStateException("no replica answers"))
+          : CompletableFuture.completedFuture(provider.findTerms(ids, KeyInterval.ALL));
+    }
   }
 
   @Test

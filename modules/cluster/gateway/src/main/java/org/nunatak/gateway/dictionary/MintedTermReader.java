@@ -94,8 +94,7 @@ final class MintedTermReader {
             (read, _, request) -> readRowTerms(read.getLexicon(), request),
             () -> true);
     attachments =
-        new TermAttachments(
-            this, context.replica(), new TermCache(memory, cacheBytes / 4), receivedTerms);
+        new TermAttachments(context, this, new TermCache(memory, cacheBytes / 4), receivedTerms);
   }
 
   /** Returns whether this node has every shard, as a replica or as a copy. */

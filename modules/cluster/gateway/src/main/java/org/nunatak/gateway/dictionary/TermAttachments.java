@@ -6,12 +6,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.nunatak.gateway.cache.TermCache;
+import org.nunatak.gateway.context.GatewayContext;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.replica.LocalRead;
 import org.nunatak.replica.Replica;
+import org.nunatak.storage.compaction.TermBackfill;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StoredTermReader;
+import org.nunatak.storage.segment.SegmentFormat;
 import org.nunatak.storage.segment.TermPage;
+import org.nunatak.storage.segment.TermSectionEncoder;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermIds;
@@ -22,10 +27,16 @@ import org.nunatak.term.TermIds;
  * store the terms of their rows, and replicas attach them to their replies. See
  * journal/stored-terms.md. Thread-safe.
  */
-public final class TermAttachments {
+public final class TermAttachments implements TermBackfill.Source {
   private static final int MAX_ATTACHMENT_BYTES = 256 << 10;
   private static final int MAX_LATE_TERM_BYTES = 1 << 20;
 
+  /** The terms of a backfill take at most this part of the heap, and twice that as they arrive. */
+  private static final int BACKFILL_HEAP_DIVISOR = 64;
+
+  private static final int MAX_BACKFILL_BYTES = 4 * TermSectionEncoder.MAX_SECTION_BYTES;
+
+  private final GatewayContext context;
   private final MintedTermReader reader;
   private final Replica replica;
 
@@ -37,15 +48,33 @@ public final class TermAttachments {
   private final LongAdder missingTermCount = new LongAdder();
 
   TermAttachments(
-      MintedTermReader reader, Replica replica, TermCache recentTerms, TermCache receivedTerms) {
+      GatewayContext context,
+      MintedTermReader reader,
+      TermCache recentTerms,
+      TermCache receivedTerms) {
     this.reader = reader;
-    this.replica = replica;
+    this.context = context;
+    replica = context.replica();
     this.recentTerms = recentTerms;
     this.receivedTerms = receivedTerms;
     replica.setTermListener(intern -> recentTerms.addTerms(intern.predictedIds(), intern.terms()));
     replica
         .getStoreMaintenance()
         .setTermProviders((ids, _) -> provideFlushedTerms(ids), (ids, _) -> copyRecentTerms(ids));
+    long heapBytes = context.environment().getMemory().getHeapBytes();
+    replica
+        .getStoreMaintenance()
+        .setBackfillSource(
+            this, (int) Math.min(MAX_BACKFILL_BYTES, heapBytes / BACKFILL_HEAP_DIVISOR));
+  }
+
+  /** Where every node has the whole lexicon, no reply needs terms. */
+  @Override
+  public boolean needsStoredTerms() {
+    ClusterMetadata metadata = context.getState().getMetadata();
+    return context.transport().getClusterVersion().getActiveVersion()
+            >= SegmentFormat.COMPACT_CLUSTER_VERSION
+        && metadata.nodes().size() > metadata.replicationFactor();
   }
 
   /** Keeps the terms of a reply for the dictionary. */
@@ -62,6 +91,7 @@ public final class TermAttachments {
    * Fetches a term for each of the distinct minted {@code ids} from the lexicon, for a new segment.
    * Those that are too long to store, or beyond about {@code byteLimit} bytes, are unbound.
    */
+  @Override
   public CompletableFuture<TermBatch> fetchTerms(long[] ids, int byteLimit) {
     return reader.fetchStorableTerms(ids, byteLimit);
   }

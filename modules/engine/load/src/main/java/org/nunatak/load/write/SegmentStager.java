@@ -9,7 +9,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.bulk.BulkCommits.Receipt;
-import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Keyspace;
 import org.nunatak.protocol.Span;
@@ -70,10 +69,9 @@ public final class SegmentStager {
     boolean isCompact =
         gateway.getTransport().getClusterVersion().getActiveVersion()
             >= SegmentFormat.COMPACT_CLUSTER_VERSION;
-    // Where every node has the whole lexicon, no reply needs terms.
-    ClusterMetadata metadata = gateway.getClusterState().getMetadata();
     storesTerms =
-        keyspace == Keyspace.SPO && metadata.nodes().size() > metadata.replicationFactor();
+        keyspace == Keyspace.SPO
+            && gateway.getTermResolver().getTermAttachments().needsStoredTerms();
     cutter =
         new SegmentCutter(
             new SegmentEncoder(false, isCompact), this::findRangeEnd, this::stageSegment);

@@ -1,5 +1,6 @@
 package org.nunatak.storage.compaction;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.nunatak.storage.file.SegmentDirectory;
 import org.nunatak.storage.file.SegmentFile;
 import org.nunatak.storage.file.SegmentWriter;
 import org.nunatak.storage.key.IndexOrder;
+import org.nunatak.storage.read.SliceTerms;
 import org.nunatak.storage.segment.TermProvider;
 import org.nunatak.storage.state.HistorySlice;
 import org.nunatak.storage.state.Rewrite;
@@ -40,6 +42,14 @@ public final class Compactor {
   /** After an output did not fit, only smaller jobs run for this long. */
   private static final Duration REFUSED_OUTPUT_DELAY = Duration.ofSeconds(10);
 
+  /** The time after which a backfill that has failed or was not permitted is tried again. */
+  private static final Duration BACKFILL_RETRY_DELAY = Duration.ofSeconds(30);
+
+  /**
+   * Terms only save messages, so a backfill needs this multiple of the order's size as free space.
+   */
+  private static final double BACKFILL_SPACE_FACTOR = 1.5;
+
   private final StateManager states;
   private final SegmentDirectory directory;
   private final EventLoop eventLoop;
@@ -47,6 +57,9 @@ public final class Compactor {
   private final int segmentRowCount;
 
   private volatile TermProvider termProvider = TermProvider.NONE;
+  private volatile @Nullable TermBackfill backfill;
+  private TermBackfill.@Nullable Fetch backfillFetch;
+  private long nextBackfillNanos;
   private volatile LongPredicate admission = _ -> true;
   private volatile long largestPartitionBytes;
   private boolean isRunning;
@@ -75,13 +88,20 @@ public final class Compactor {
     this.segmentRowCount = segmentRowCount;
     lastEndNanos = eventLoop.getNanoTime();
     lastWriteNanos = lastEndNanos;
+    nextBackfillNanos = lastEndNanos;
   }
 
-  /** Postpones each job for whose input size, in bytes, {@code newAdmission} is false. */
   public void setTermProvider(TermProvider provider) {
     termProvider = provider;
   }
 
+  /** Lets jobs add up to {@code byteLimit} of terms to each SPO partition that stores none. */
+  public void setBackfillSource(TermBackfill.Source source, int byteLimit) {
+    backfill = new TermBackfill(source, byteLimit);
+    requestCompactionAfter(BACKFILL_RETRY_DELAY);
+  }
+
+  /** Postpones each job for whose input size, in bytes, {@code newAdmission} is false. */
   public void setAdmission(LongPredicate newAdmission) {
     admission = newAdmission;
   }
@@ -162,13 +182,84 @@ public final class Compactor {
         }
       }
       if (bestTask != null && bestJob != null) {
-        runJob(bestTask, bestJob);
+        runJob(bestTask, bestJob, chooseTerms(bestTask.order, bestJob), _ -> {});
+      } else {
+        intactTasks.stream()
+            .filter(task -> task.order == IndexOrder.SPO)
+            .forEach(this::runBackfill);
       }
       intactTasks.forEach(this::mergeHistory);
       intactTasks.forEach(task -> filterHistory(task.order));
     } finally {
       tasks.forEach(states::endTask);
     }
+  }
+
+  private TermProvider chooseTerms(IndexOrder order, CompactionJob job) {
+    TermBackfill current = backfill;
+    return order != IndexOrder.SPO
+            || (current != null && current.isEnabled() && current.precedesBackfill(job))
+        ? TermProvider.NONE
+        : SliceTerms.of(job.inputs().listSlices(), termProvider);
+  }
+
+  /** Starts to fetch the terms of one partition, or rewrites it once they have arrived. */
+  private void runBackfill(StateManager.Task task) {
+    TermBackfill current = backfill;
+    TermBackfill.Fetch fetch = backfillFetch;
+    if (current == null || (fetch != null && !fetch.terms().isDone())) {
+      return;
+    }
+    if (fetch == null) {
+      startBackfill(task, current);
+      return;
+    }
+    CompactionJob job = fetch.createJob(task.getIndex());
+    if (fetch.terms().isCompletedExceptionally()) {
+      nextBackfillNanos = eventLoop.getNanoTime() + BACKFILL_RETRY_DELAY.toNanos();
+    } else if (fetch.terms().join().getByteCount() == 0) {
+      current.markComplete(Lists.transform(fetch.slices(), Slice::file));
+    } else if (job != null) {
+      TermProvider terms = SliceTerms.of(job.inputs().listSlices(), fetch.createProvider());
+      runJob(
+          task,
+          job,
+          terms,
+          rewrite -> {
+            current.markComplete(rewrite.currentFiles());
+            backfillFetch = null;
+          });
+      return;
+    }
+    backfillFetch = null;
+    requestCompaction();
+  }
+
+  private void startBackfill(StateManager.Task task, TermBackfill current) {
+    List<Slice> slices = current.findIncompleteSlices(task.getIndex());
+    if (slices.isEmpty()) {
+      return;
+    }
+    WorkAccount account = scheduler.getAccount(WorkClass.OPTIONAL_COMPACTION);
+    long startNanos = eventLoop.getNanoTime();
+    long delayNanos = Math.max(nextBackfillNanos - startNanos, account.getDelayNanos());
+    if (delayNanos > 0) {
+      requestCompactionAfter(Duration.ofNanos(delayNanos));
+    } else if (!current.isEnabled() || !hasSpaceForBackfill(task)) {
+      requestCompactionAfter(BACKFILL_RETRY_DELAY);
+    } else {
+      TermBackfill.Fetch fetch = current.startFetch(slices);
+      backfillFetch = fetch;
+      account.chargeNanos(eventLoop.getNanoTime() - startNanos);
+      fetch.terms().whenComplete((_, _) -> requestCompactionAfter(Duration.ZERO));
+    }
+  }
+
+  private boolean hasSpaceForBackfill(StateManager.Task task) {
+    DiskAccount disk = directory.getDiskAccount();
+    long orderBytes = task.getIndex().listSlices().stream().mapToLong(Slice::getByteCount).sum();
+    return (double) disk.getAvailableBytes() / disk.getUserCount()
+        >= BACKFILL_SPACE_FACTOR * (double) orderBytes;
   }
 
   /** A job that the disk cannot hold must not block smaller ones, which may free the space. */
@@ -220,7 +311,11 @@ public final class Compactor {
         : Long.MAX_VALUE;
   }
 
-  private void runJob(StateManager.Task task, CompactionJob job) {
+  /**
+   * Runs {@code job} unless it must be postponed. {@code listener} receives its installed output.
+   */
+  private void runJob(
+      StateManager.Task task, CompactionJob job, TermProvider terms, Consumer<Rewrite> listener) {
     long pauseEndNanos = lastEndNanos + getPauseFactor(job) * lastDurationNanos;
     WorkAccount account = scheduler.getAccount(job.getWorkClass());
     long delayNanos = Math.max(pauseEndNanos - eventLoop.getNanoTime(), account.getDelayNanos());
@@ -229,18 +324,21 @@ public final class Compactor {
       return;
     }
     runIfAdmitted(
-        countBytes(job), getDiskFloor(job), output -> compactSlices(task, job, account, output));
+        countBytes(job),
+        getDiskFloor(job),
+        output -> listener.accept(compactSlices(task, job, terms, account, output)));
   }
 
-  private void compactSlices(
-      StateManager.Task task, CompactionJob job, WorkAccount account, SegmentWriter output) {
+  private Rewrite compactSlices(
+      StateManager.Task task,
+      CompactionJob job,
+      TermProvider terms,
+      WorkAccount account,
+      SegmentWriter output) {
     long startNanos = eventLoop.getNanoTime();
     Rewrite rewrite =
         new VersionRewriter(output, segmentRowCount, task.retention, task.flushedTimestamp)
-            .compactSlices(
-                job,
-                task.getIndex(),
-                task.order == IndexOrder.SPO ? termProvider : TermProvider.NONE);
+            .compactSlices(job, task.getIndex(), terms);
     try {
       states.installCompaction(task, rewrite);
     } finally {
@@ -251,6 +349,7 @@ public final class Compactor {
     lastDurationNanos = lastEndNanos - startNanos;
     account.chargeNanos(lastDurationNanos);
     requestCompaction();
+    return rewrite;
   }
 
   /** Runs one step of the {@link HistoryFilter}, if named snapshots need one. */

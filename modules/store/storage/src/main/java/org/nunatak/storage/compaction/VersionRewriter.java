@@ -6,7 +6,6 @@ import org.nunatak.storage.key.KeyInterval;
 import org.nunatak.storage.memtable.MemtableReference;
 import org.nunatak.storage.memtable.MemtableView;
 import org.nunatak.storage.read.KeyProbe;
-import org.nunatak.storage.read.SliceTerms;
 import org.nunatak.storage.read.SourceSelector;
 import org.nunatak.storage.read.VersionCursor;
 import org.nunatak.storage.row.Retention;
@@ -36,7 +35,7 @@ public record VersionRewriter(
     return rewriteVersions(input, List.of(), terms, index, false, segmentRowCount);
   }
 
-  public Rewrite compactSlices(CompactionJob job, SegmentIndex index, TermProvider lateTerms) {
+  public Rewrite compactSlices(CompactionJob job, SegmentIndex index, TermProvider terms) {
     List<Slice> inputs = job.inputs().listSlices();
     long rowCount = inputs.stream().mapToLong(Slice::getRowCount).sum();
     int equalRowCount = (int) Math.ceilDiv(rowCount, Math.ceilDiv(rowCount, segmentRowCount));
@@ -44,12 +43,7 @@ public record VersionRewriter(
         new SourceSelector(job.inputs(), List.of(), VersionFilter.ALL)
             .openVersionCursor(KeyInterval.ALL);
     return rewriteVersions(
-        input,
-        inputs,
-        SliceTerms.of(inputs, lateTerms),
-        index.replaceSlices(inputs, List.of()),
-        job.isMajor(),
-        equalRowCount);
+        input, inputs, terms, index.replaceSlices(inputs, List.of()), job.isMajor(), equalRowCount);
   }
 
   /**

@@ -24,8 +24,8 @@ public final class TermPage {
   /** A page that would be larger omits its longest terms. */
   static final int MAX_BYTES = 8 << 10;
 
-  static final int SUBJECT_COLUMN = 0;
-  static final int OBJECT_COLUMN = 2;
+  public static final int SUBJECT_COLUMN = 0;
+  public static final int OBJECT_COLUMN = 2;
 
   /** Every node soon knows the first templates, which it fetches in one call. */
   private static final int COMMON_TEMPLATE_COUNT = 256;
