@@ -1,5 +1,7 @@
 # Copies of columns, and forwarded queries
 
+This design was [deleted](one-read-path.md).
+
 ## Problem
 
 With 2 billion triples on 200 machines (54b82345), every node tried to [copy the whole graph](read-copies.md): 2.4 TB for a store of 0.1 TB,

@@ -1,5 +1,7 @@
 # Filling copies of columns, and keeping them beside loads
 
+This design was [deleted](one-read-path.md).
+
 ## Problem
 
 [Copies of columns](column-copies.md) took over two minutes to fill even for a small graph, and beside a load of 1% of the graph every 20 s only 41% of the queries were forwarded.

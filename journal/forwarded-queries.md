@@ -1,5 +1,7 @@
 # Forwarded queries: snapshots, holders and rare shapes
 
+This design was [deleted](one-read-path.md).
+
 ## The snapshot
 
 A [holder](column-copies.md) used to take the snapshot after the hop. Among 200 nodes that is worse than one more round: a node may ask the voters directly 33 times per second, and a holder gets more queries than that.

@@ -12,8 +12,6 @@ final class CopyBudget {
   /** Flushes of commits cannot wait, so they keep this part of the space beyond the data. */
   private static final int FLUSH_SHARE_DIVISOR = 4;
 
-  private static final int LOAD_SHARE_DIVISOR = 32;
-
   private final LongSupplier storedBytes;
 
   /** Includes replaced files that are not deleted yet, and the dropped rows of other files. */
@@ -39,19 +37,9 @@ final class CopyBudget {
     return fileBytes.getAsLong() + reservedBytes.get() + byteCount <= fileLimitBytes;
   }
 
-  /** Returns whether {@link #tryReserve} would succeed. */
-  boolean hasRoom(long byteCount) {
-    return getUsedBytes() + byteCount <= limitBytes && hasDiskSpace(byteCount);
-  }
-
-  /** Like {@link #tryReserve}, but leaves room for the statements of a load. */
-  boolean tryReserveForTerms(long byteCount) {
-    return hasRoom(byteCount + limitBytes / LOAD_SHARE_DIVISOR) && tryReserve(byteCount);
-  }
-
   /** Reserves room for data until it is released, by when it counts as stored or is deleted. */
   boolean tryReserve(long byteCount) {
-    if (!hasRoom(byteCount)) {
+    if (getUsedBytes() + byteCount > limitBytes || !hasDiskSpace(byteCount)) {
       return false;
     }
     reservedBytes.addAndGet(byteCount);
@@ -60,11 +48,6 @@ final class CopyBudget {
 
   void release(long byteCount) {
     reservedBytes.addAndGet(-byteCount);
-  }
-
-  /** Returns by how much commits have taken the data past its limit. */
-  long getExcessBytes() {
-    return Math.max(0, getUsedBytes() - limitBytes);
   }
 
   long getUsedBytes() {

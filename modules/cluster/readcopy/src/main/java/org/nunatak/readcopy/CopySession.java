@@ -3,13 +3,10 @@ package org.nunatak.readcopy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.nunatak.gateway.cache.TermCache;
-import org.nunatak.gateway.context.Column;
 import org.nunatak.lexicon.TermFileSet;
 import org.nunatak.protocol.ClusterState;
 import org.nunatak.protocol.LogFetch;
@@ -38,16 +35,11 @@ final class CopySession implements AutoCloseable {
   /** Queries are slow until the copies are filled, so they may exceed the rate limit of ranges. */
   private static final int FILL_RATE_FACTOR = 4;
 
-  /**
-   * The memtables, the recent terms and the IDs of missing terms get equal shares of the memory.
-   */
-  private static final int MEMORY_SHARE_COUNT = 3;
+  /** The memtables and the recent terms get equal shares of the memory. */
+  private static final int MEMORY_SHARE_COUNT = 2;
 
   /** Longer than a stream of the log, which keeps the filter with which it began. */
   private static final Duration FILTER_CHANGE_DELAY = Duration.ofMillis(500);
-
-  /** Most gaps close sooner than their node's routes could be withdrawn and restored. */
-  private static final Duration GAP_GRACE_PERIOD = Duration.ofSeconds(5);
 
   private record LogPart(
       long afterPosition,
@@ -58,7 +50,6 @@ final class CopySession implements AutoCloseable {
 
   final StatementCopies statements;
 
-  final ColumnTerms columnTerms;
   final TermFileSet termFiles;
   final CopyBudget budget;
 
@@ -66,8 +57,6 @@ final class CopySession implements AutoCloseable {
   final TermCache recentTerms;
 
   private final CopyContext context;
-  private final ColumnTermFetcher columnTermFetcher;
-  private final MemoryAccount termIdMemory;
   private final MemoryAccount versionMemory;
   private final VersionFetcher versionFetcher;
   private final TermFileFetcher termFileFetcher;
@@ -78,10 +67,8 @@ final class CopySession implements AutoCloseable {
   /** The end of the newest part of the log that the replica has passed on, or left out. */
   private volatile long offeredPosition;
 
-  private final Map<Column, Long> completeNanosByColumn = new TreeMap<>();
   private CopyPlan plan = CopyPlan.EMPTY;
   private long filterChangeNanos;
-  private final DecayingSum appliedRecords = new DecayingSum(Duration.ofMinutes(1));
 
   /** Creates the files, blocking. {@code context} has a {@link CopyEnvironment}. */
   CopySession(
@@ -96,8 +83,6 @@ final class CopySession implements AutoCloseable {
     Environment environment = context.environment();
     termFiles =
         new TermFileSet(directory.openDirectory("lexicon"), environment.getBackgroundExecutor());
-    columnTerms = new ColumnTerms(directory.openDirectory("terms"), environment::halt);
-
     recentTerms = new TermCache(environment.getMemory(), shareBytes);
     statements =
         new StatementCopies(
@@ -111,16 +96,9 @@ final class CopySession implements AutoCloseable {
         environment.getBackgroundScheduler().getAccount(WorkClass.TERM_REFRESH);
     refreshAccount.setMaxByteRate(copyBytesPerSecond);
 
-    termIdMemory =
-        environment.getMemory().getSystemAccount().openChild("IDs of terms to copy", shareBytes);
     versionMemory =
         environment.getMemory().getSystemAccount().openChild("memtables and queued log of copies");
-    columnTermFetcher =
-        new ColumnTermFetcher(
-            context, sources, statements, columnTerms, budget, fillAccount, termIdMemory);
-    versionFetcher =
-        new VersionFetcher(
-            context, sources, statements, fillAccount, budget, columnTermFetcher::releaseBytes);
+    versionFetcher = new VersionFetcher(context, sources, statements, fillAccount, budget);
     termFileFetcher = new TermFileFetcher(context, termFiles, budget, fillAccount, refreshAccount);
     loadPrefetcher = new LoadPrefetcher(context, statements, sources.loadRows, budget, fillAccount);
     statements.setDropListener(versionFetcher::cancelFetches);
@@ -134,37 +112,13 @@ final class CopySession implements AutoCloseable {
   /** Follows the log for {@code newPlan}. Its data is added by a later call with the same plan. */
   void setPlan(CopyPlan newPlan) {
     long nowNanos = context.loop().getNanoTime();
-    SpanSet logSpans = newPlan.getLogSpans();
-    if (!logSpans.getSpans().equals(plan.getLogSpans().getSpans())) {
-      context.replica().setLogListener(this::offerLog, logSpans);
+    if (plan.equals(CopyPlan.EMPTY)) {
+      context.replica().setLogListener(this::offerLog, SpanSet.ALL);
       filterChangeNanos = nowNanos;
     }
     plan = newPlan;
     versionFetcher.setPlan(plan, nowNanos - filterChangeNanos >= FILTER_CHANGE_DELAY.toNanos());
     termFileFetcher.setPlan(plan);
-    columnTermFetcher.setPlan(plan);
-    columnTermFetcher.releaseBytes(budget.getExcessBytes());
-  }
-
-  long getRecordsPerSecond() {
-    return (long) appliedRecords.getRatePerSecond(context.loop().getNanoTime());
-  }
-
-  /** Returns the columns that are complete, or were so within {@link #GAP_GRACE_PERIOD}. */
-  List<Column> listServedColumns() {
-    long nowNanos = context.loop().getNanoTime();
-    plan.columns().stream()
-        .filter(this::isComplete)
-        .forEach(column -> completeNanosByColumn.put(column, nowNanos));
-    completeNanosByColumn.keySet().retainAll(plan.columns());
-    completeNanosByColumn.values().removeIf(nanos -> nowNanos - nanos > GAP_GRACE_PERIOD.toNanos());
-    return List.copyOf(completeNanosByColumn.keySet());
-  }
-
-  private boolean isComplete(Column column) {
-    return column.hasTerms()
-        ? columnTermFetcher.hasFetched(column)
-        : statements.servesColumn(column);
   }
 
   /** See {@link LoadPrefetcher#addLoad}. */
@@ -183,16 +137,16 @@ final class CopySession implements AutoCloseable {
   }
 
   long getTermBytes() {
-    return termFiles.getByteCount() + columnTerms.getByteCount();
+    return termFiles.getByteCount();
   }
 
   private long getStoredBytes() {
     return getStatementBytes() + getTermBytes();
   }
 
-  /** Returns whether statements or columns of the last plan are still being fetched. */
+  /** Returns whether statements of the last plan are still being fetched. */
   boolean isFilling() {
-    return !versionFetcher.isComplete() || !plan.columns().stream().allMatch(this::isComplete);
+    return !versionFetcher.isComplete();
   }
 
   @Override
@@ -202,9 +156,6 @@ final class CopySession implements AutoCloseable {
     statements.close();
     termFiles.close();
     recentTerms.close();
-
-    columnTerms.close();
-    termIdMemory.close();
     versionMemory.close();
   }
 
@@ -230,7 +181,7 @@ final class CopySession implements AutoCloseable {
     while (!queuedParts.isEmpty() && !statements.getStore().isFull()) {
       LogPart part = queuedParts.remove();
       if (part.afterPosition() >= statements.getPosition()
-          && part.deliveredSpans().containsAll(statements.getLogSpans().getSpans())) {
+          && part.deliveredSpans().containsAll(statements.getCoverage().stored().getSpans())) {
         applyLog(part.afterPosition(), part.position(), part.entries());
       }
       queuedBytes.addAndGet(-part.byteCount());
@@ -239,8 +190,6 @@ final class CopySession implements AutoCloseable {
 
   private void applyLog(long afterPosition, long position, List<LogFetch.Entry> entries) {
     statements.skipTo(afterPosition);
-
-    appliedRecords.addValue(entries.size(), context.loop().getNanoTime());
     for (LogFetch.Entry entry : entries) {
       LogRecord record = LogRecord.decode(entry.payload());
 
@@ -252,7 +201,6 @@ final class CopySession implements AutoCloseable {
           if (publish.correction() != null) {
             statements.addCommit(publish.correction(), entry.position());
           }
-          columnTermFetcher.requestPass();
         }
         default -> {}
       }
@@ -270,7 +218,7 @@ final class CopySession implements AutoCloseable {
     if (queuedBytes.get() == 0) {
       statements.skipTo(position);
     }
-    statements.tick(columnTermFetcher.getScannedTimestamp());
+    statements.tick();
 
     versionMemory.forceSetBytes(statements.getStore().getMemtableBytes() + queuedBytes.get());
     ClusterState state = context.getState();
@@ -279,6 +227,5 @@ final class CopySession implements AutoCloseable {
     loadPrefetcher.startFetches();
     versionFetcher.startFetches(!loadPrefetcher.hasLoads());
     termFileFetcher.startFetches();
-    columnTermFetcher.startFetches();
   }
 }

@@ -29,7 +29,7 @@ import org.nunatak.storage.staging.DetachedRun;
 final class LoadPrefetcher implements AutoCloseable {
 
   /** The rows that {@code sourceId} had sealed for {@code span}. */
-  private record Piece(Layer layer, Span span, long sourceId, DetachedRun run, long byteCount) {}
+  private record Piece(Span span, long sourceId, DetachedRun run, long byteCount) {}
 
   private static final class Load {
     final Deque<LoadRowSource.Request> missingSpans = new ArrayDeque<>();
@@ -37,7 +37,7 @@ final class LoadPrefetcher implements AutoCloseable {
     final CompletableFuture<Empty> completion = new CompletableFuture<>();
     int fetchCount;
 
-    /** The nodes with which this one shares its transfers, or none if it copies only columns. */
+    /** The nodes with which this one shares its transfers, or none while it lacks parts of SPO. */
     List<Peer> members = List.of();
   }
 
@@ -68,19 +68,14 @@ final class LoadPrefetcher implements AutoCloseable {
       load = new Load();
       List<LoadRowSource.Request> spans = new ArrayList<>();
       for (LogRecord.StagedSpan staged : publish.spans()) {
-        copies
-            .getCoverageByLayer()
-            .forEach((layer, coverage) -> {
-              for (Span span : coverage.stored().intersect(staged.span())) {
-                spans.add(
-                    new LoadRowSource.Request(
-                        publish.loadId(), new LogRecord.StagedSpan(span, staged.nodeIds()), layer));
-              }
-            });
+        for (Span span : copies.getCoverage().stored().intersect(staged.span())) {
+          spans.add(
+              new LoadRowSource.Request(
+                  publish.loadId(), new LogRecord.StagedSpan(span, staged.nodeIds())));
+        }
       }
       List<Peer> members = rowSource.listMembers();
-      load.members =
-          copies.getCoverage(Layer.SPANS).stored().containsAll(Keyspace.SPO) ? members : List.of();
+      load.members = copies.getCoverage().stored().containsAll(Keyspace.SPO) ? members : List.of();
       // Each cell has its own order, so that the cells read from different replicas.
       Collections.shuffle(spans, new Random(members.getFirst().nodeId()));
       load.missingSpans.addAll(spans);
@@ -105,13 +100,7 @@ final class LoadPrefetcher implements AutoCloseable {
     SpanSet loaded = SpanSet.of(Lists.transform(publish.spans(), LogRecord.StagedSpan::span));
     copies.publishLoad(
         Lists.transform(pieces, Piece::run),
-        layer ->
-            loaded.subtract(
-                SpanSet.of(
-                    pieces.stream()
-                        .filter(piece -> piece.layer().equals(layer))
-                        .map(Piece::span)
-                        .toList())),
+        loaded.subtract(SpanSet.of(Lists.transform(pieces, Piece::span))),
         position);
     removeLoad(publish.loadId());
   }
@@ -153,7 +142,7 @@ final class LoadPrefetcher implements AutoCloseable {
                 staged.span().overlaps(piece.span()) && staged.nodeIds().contains(piece.sourceId()))
             .map(LogRecord.StagedSpan::span)
             .toList();
-    return copies.getCoverage(piece.layer()).stored().contains(piece.span())
+    return copies.getCoverage().stored().contains(piece.span())
         && SpanSet.of(sealedSpans).contains(piece.span());
   }
 
@@ -186,8 +175,7 @@ final class LoadPrefetcher implements AutoCloseable {
           new LoadRowSource.Request(
               request.loadId(),
               new LogRecord.StagedSpan(
-                  Span.of(span.keyspace(), chunk.end(), span.getEnd()), staged.nodeIds()),
-              request.layer()));
+                  Span.of(span.keyspace(), chunk.end(), span.getEnd()), staged.nodeIds())));
     }
     Futures.onCompletion(
         copies.getStore().storeDetachedRun(span.keyspace().getOrder(), chunk),
@@ -196,7 +184,6 @@ final class LoadPrefetcher implements AutoCloseable {
           if (loadsById.containsValue(load)) {
             load.pieces.add(
                 new Piece(
-                    request.layer(),
                     Span.of(span.keyspace(), span.getStart(), chunk.end()),
                     sourceId,
                     run,

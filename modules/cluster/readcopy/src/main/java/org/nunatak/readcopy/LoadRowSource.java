@@ -24,10 +24,10 @@ final class LoadRowSource {
   /** The rows that {@code sourceId} has sealed. */
   record SealedRows(long sourceId, TransferChunk chunk) {}
 
-  record Request(long loadId, LogRecord.StagedSpan staged, Layer layer) {}
+  record Request(long loadId, LogRecord.StagedSpan staged) {}
 
   private static final RpcMethod<Request, SealedRows> SHARE_LOAD_ROWS =
-      RpcMethod.ofBulk("copy.shareLoadRows", Request.class, SealedRows.class);
+      RpcMethod.ofBulk("copy.shareSealedRows", Request.class, SealedRows.class);
 
   /** The members ask in the same order, so this covers a lag of that many chunks per member. */
   private static final int SHARED_CHUNK_COUNT = 8;
@@ -58,7 +58,7 @@ final class LoadRowSource {
             source,
             CopySources.READ_LOAD_ROWS,
             new CopySources.LoadRowRequest(
-                request.loadId(), request.staged().span(), context.chunkBytes(), request.layer()),
+                request.loadId(), request.staged().span(), context.chunkBytes()),
             CopyContext.CALL_TIMEOUT)
         .thenApply(chunk -> new SealedRows(source.nodeId(), chunk));
   }

@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.context.Column;
 import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.protocol.ClusterSettings;
@@ -27,7 +25,6 @@ import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Environment;
 import org.nunatak.runtime.EventLoop;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.term.TermBatch;
@@ -50,15 +47,6 @@ public final class NodeReadCopies implements ReadCopies {
   /** Smaller copies consist of smaller files, and keep this part of their space for compactions. */
   private static final int COMPACTION_SHARE_DIVISOR = 8;
 
-  /**
-   * A load that adds a twentieth of the graph temporarily takes this part of the bytes of the
-   * replicas' statements from the {@link DerivedSpace}.
-   */
-  private static final int LOAD_MARGIN_DIVISOR = 8;
-
-  /** The guaranteed rate grows by this factor while queries wait for a profile's first holder. */
-  private static final int FIRST_HOLDER_RATE_FACTOR = 2;
-
   private final CopyContext context;
   private final ClusterSettings settings;
   private final long memoryBytes;
@@ -66,17 +54,12 @@ public final class NodeReadCopies implements ReadCopies {
   private final DerivedSpace space;
   private final WholeCopyPolicy wholeCopyPolicy = new WholeCopyPolicy();
   private final CopySources sources;
-  private final ProfileClient profiles;
-  private final ProfileCoordinator coordinator;
+  private final SizeEstimator sizes;
   private final LoadAnnouncer loadAnnouncer;
 
   private volatile @Nullable CopySession session;
   private volatile SpanSet localShards = SpanSet.EMPTY;
   private volatile Statistics statistics = Statistics.NONE;
-  private volatile List<Column> servedColumns = List.of();
-
-  /** Whether this node has, or is copying, all that its queries read. */
-  private volatile boolean isSelfSufficient;
 
   // Confined to the copy loop.
   private @Nullable CopyEnvironment sessionEnvironment;
@@ -108,8 +91,7 @@ public final class NodeReadCopies implements ReadCopies {
     context =
         new CopyContext(environment, loop, transport, self, leaderTracker, replica, chunkBytes);
     sources = new CopySources(context, reader);
-    profiles = new ProfileClient(context);
-    coordinator = new ProfileCoordinator(context, sources);
+    sizes = new SizeEstimator(context, sources);
     loadAnnouncer = new LoadAnnouncer(context, this::prefetchLoad);
     retryNanos = loop.getNanoTime();
     Futures.onCompletion(deleteFiles(), loop, _ -> update(), _ -> update());
@@ -123,31 +105,6 @@ public final class NodeReadCopies implements ReadCopies {
   @Override
   public void recordLookup(IndexOrder order, Key key) {
     wholeCopyPolicy.recordLookup(order);
-  }
-
-  @Override
-  public void recordQuery(
-      long shapeKey, Supplier<List<Column>> columns, int callCount, long elapsedNanos) {
-    if (!isSelfSufficient) {
-      profiles.recordQuery(shapeKey, columns, callCount, elapsedNanos);
-    }
-  }
-
-  @Override
-  public List<Long> findHolders(long shapeKey, Supplier<List<Column>> expectedColumns) {
-    List<Long> nodeIds =
-        isSelfSufficient ? List.of() : profiles.getRoutes().findHolders(shapeKey, expectedColumns);
-    if (!nodeIds.isEmpty()) {
-      // The query makes no lookup here, but a whole copy would save its forwarding.
-      wholeCopyPolicy.recordLookup(IndexOrder.SPO);
-      wholeCopyPolicy.recordLookup(IndexOrder.POS);
-    }
-    return nodeIds;
-  }
-
-  @Override
-  public boolean hasColumns() {
-    return !servedColumns.isEmpty();
   }
 
   @Override
@@ -171,12 +128,7 @@ public final class NodeReadCopies implements ReadCopies {
   @Override
   public long[] findIds(TermBatch terms) {
     CopySession current = session;
-    if (current == null) {
-      return new long[terms.getCount()];
-    }
-    long[] ids = current.termFiles.findIds(terms);
-    current.columnTerms.addIds(terms, ids);
-    return ids;
+    return current == null ? new long[terms.getCount()] : current.termFiles.findIds(terms);
   }
 
   @Override
@@ -190,9 +142,7 @@ public final class NodeReadCopies implements ReadCopies {
   @Override
   public boolean copyRecentTerm(long id, TermBatchBuilder target) {
     CopySession current = session;
-    return current != null
-        && (current.columnTerms.copyTerm(id, target)
-            || current.recentTerms.copyTerm(id, target) > 0);
+    return current != null && current.recentTerms.copyTerm(id, target) > 0;
   }
 
   @Override
@@ -202,7 +152,7 @@ public final class NodeReadCopies implements ReadCopies {
 
   @Override
   public CompletableFuture<Void> announceLoad(LogRecord.Publish publish) {
-    return loadAnnouncer.announceLoad(publish, session != null || !profiles.getRoutes().isEmpty());
+    return loadAnnouncer.announceLoad(publish, session != null);
   }
 
   @Override
@@ -233,28 +183,14 @@ public final class NodeReadCopies implements ReadCopies {
     long budgetBytes = diskBytes - Math.min(diskBytes / COMPACTION_SHARE_DIVISOR, COMPACTION_BYTES);
     List<Keyspace> keyspaces =
         wholeCopyPolicy.chooseKeyspaces(
-            profiles.getBytesByKeyspace(),
+            sizes.getBytesByKeyspace(),
             budgetBytes,
             context.replica().getAppliedPosition(),
             context.loop().getNanoTime());
-    boolean storesEverything = context.replica().getServedSpans().isComplete();
-    isSelfSufficient = storesEverything || !keyspaces.isEmpty();
-    long profileBytes = isSelfSufficient ? 0 : budgetBytes;
-    if (!storesEverything) {
-      profiles.sendReport(
-          new ProfileMessages.Holdings(
-              context.getZone(),
-              profileBytes,
-              Math.clamp(spaceBytes - computeLoadMarginBytes(), 0, profileBytes),
-              profiles.getAssignment(),
-              servedColumns,
-              current == null ? 0 : current.getRecordsPerSecond()),
-          budgetBytes > 0 && wholeCopyPolicy.needsSizes());
+    if (budgetBytes > 0 && wholeCopyPolicy.needsSizes()) {
+      sizes.updateSizes(budgetBytes);
     }
-    coordinator.updatePlan(profiles.isCoordinator());
-
-    CopyPlan plan =
-        new CopyPlan(keyspaces, profileBytes == 0 ? List.of() : profiles.getAssignment().columns());
+    CopyPlan plan = new CopyPlan(keyspaces);
     boolean isActive = !plan.equals(CopyPlan.EMPTY);
     if (current == null) {
       if (isActive
@@ -270,13 +206,6 @@ public final class NodeReadCopies implements ReadCopies {
     }
   }
 
-  private long computeLoadMarginBytes() {
-    return context.environment().getCopyDisk() == null
-        ? context.replica().getStoreMaintenance().getStatistics().currentBytes()
-            / LOAD_MARGIN_DIVISOR
-        : 0;
-  }
-
   private long computeDiskBytes(long limitBytes) {
     if (context.replica().getServedSpans().isComplete()
         || context.getState().isDedicatedNode(context.self().nodeId())) {
@@ -287,15 +216,6 @@ public final class NodeReadCopies implements ReadCopies {
 
   private void applyPlan(CopySession current, CopyPlan plan, long budgetBytes) {
     current.setPlan(plan);
-    boolean isFirstHolder =
-        !plan.columns().isEmpty() && !profiles.getRoutes().hasHolder(plan.columns());
-    context
-        .environment()
-        .getBackgroundScheduler()
-        .getAccount(WorkClass.READ_COPY)
-        .setGuaranteedCores(
-            WorkClass.READ_COPY.guaranteedCores * (isFirstHolder ? FIRST_HOLDER_RATE_FACTOR : 1));
-    servedColumns = current.listServedColumns();
     localShards =
         SpanSet.of(context.replica().getServedSpans().intersect(Span.ofAll(Keyspace.LEXICON)))
             .add(current.listCopiedShards());
@@ -341,7 +261,6 @@ public final class NodeReadCopies implements ReadCopies {
     requireNonNull(sessionEnvironment).stopTasks();
     localShards = SpanSet.EMPTY;
     statistics = Statistics.NONE;
-    servedColumns = List.of();
     close();
     retryNanos = context.loop().getNanoTime() + FAILURE_DELAY.toNanos();
     Futures.onCompletion(

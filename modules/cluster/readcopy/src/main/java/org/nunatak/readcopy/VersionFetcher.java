@@ -5,16 +5,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.context.Column;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Range;
@@ -32,14 +28,6 @@ import org.nunatak.storage.read.TransferChunk;
  */
 final class VersionFetcher {
 
-  /**
-   * A replica scans this many chunks at a time for a reply with columns, up to {@link
-   * #MAX_SCAN_BYTES}.
-   */
-  private static final int SCANNED_CHUNK_COUNT = 32;
-
-  private static final int MAX_SCAN_BYTES = 8 << 20;
-
   /** After data did not fit, nothing is added for this long unless the plan changes. */
   private static final Duration BUDGET_RETRY_DELAY = Duration.ofMinutes(1);
 
@@ -48,12 +36,10 @@ final class VersionFetcher {
 
   /** The read of a part of a gap. It is void once any of its keys has been dropped. */
   private static final class Fetch {
-    final Layer layer;
     final Gap part;
     boolean isCancelled;
 
-    Fetch(Layer layer, Gap part) {
-      this.layer = layer;
+    Fetch(Gap part) {
       this.part = part;
     }
   }
@@ -66,9 +52,6 @@ final class VersionFetcher {
   private final FailureDelay failureDelay;
   private final CopyBudget budget;
 
-  /** Frees the given bytes at the expense of terms, and returns false if there are none. */
-  private final LongPredicate spaceReclaimer;
-
   private final List<Fetch> fetches = new ArrayList<>();
 
   /** The planned chunks that were not stored when the plan arrived, in random order. */
@@ -76,9 +59,6 @@ final class VersionFetcher {
 
   /** Failed and slow nodes, which are avoided until some range has no other source. */
   private final Set<Long> avoidedSourceIds = new HashSet<>();
-
-  /** The planned columns by subject, of which some may be in no layer yet. */
-  private List<Long> missingPredicates = List.of();
 
   private CopyPlan plan = CopyPlan.EMPTY;
   private long nextAdditionNanos;
@@ -88,9 +68,7 @@ final class VersionFetcher {
       CopySources sources,
       StatementCopies copies,
       WorkAccount workAccount,
-      CopyBudget budget,
-      LongPredicate spaceReclaimer) {
-    this.spaceReclaimer = spaceReclaimer;
+      CopyBudget budget) {
     this.budget = budget;
     this.context = context;
     timeouts = context.createTransferTimeouts();
@@ -111,14 +89,10 @@ final class VersionFetcher {
       nextAdditionNanos = nowNanos;
     }
     SpanSet spans = plan.getStatementSpans();
-    SpanSet stored = copies.getCoverage(Layer.SPANS).stored();
-    List<Long> subjectPredicates = plan.listPredicates(Column.Kind.BY_SUBJECT);
-    copies.dropSpans(Layer.SPANS, stored.subtract(spans).getSpans());
-    copies.retainSubjectPredicates(subjectPredicates);
+    SpanSet stored = copies.getCoverage().stored();
+    copies.dropSpans(stored.subtract(spans).getSpans());
     missingChunks.clear();
-    missingPredicates = List.of();
     if (mayAdd && nowNanos - nextAdditionNanos >= 0 && copies.getPosition() > 0) {
-      missingPredicates = subjectPredicates;
       List<Span> chunks = new ArrayList<>();
       spans.subtract(stored).getSpans().forEach(span -> chunks.addAll(cutAtRanges(span)));
       Collections.shuffle(chunks, context.environment().getRandom());
@@ -128,53 +102,32 @@ final class VersionFetcher {
 
   /** Returns whether all statements of the plan are served. */
   boolean isComplete() {
-    return copies.getCoverage(Layer.SPANS).served().containsAll(plan.getStatementSpans().getSpans())
-        && plan.columns().stream()
-            .allMatch(column -> column.hasTerms() || copies.servesColumn(column));
+    return copies.getCoverage().served().containsAll(plan.getStatementSpans().getSpans());
   }
 
-  void cancelFetches(Layer layer, Span dropped) {
-    fetches.forEach(fetch ->
-        fetch.isCancelled |= fetch.layer.equals(layer) && fetch.part.span().overlaps(dropped));
+  void cancelFetches(Span dropped) {
+    fetches.forEach(fetch -> fetch.isCancelled |= fetch.part.span().overlaps(dropped));
   }
 
-  /**
-   * Fills gaps. If {@code mayChangeLayers}, it also merges layers and opens gaps for further data.
-   */
-  void startFetches(boolean mayChangeLayers) {
-    if (mayChangeLayers && fetches.stream().noneMatch(fetch -> fetch.layer.hasColumns())) {
-      copies.addSubjectPredicates(missingPredicates);
-    }
+  /** Fills gaps. If {@code mayAddChunks}, it also opens gaps for further data. */
+  void startFetches(boolean mayAddChunks) {
     while (fetches.size() < context.getFetchLimit() && canFetch() && !copies.getStore().isFull()) {
-      // The layers have different sources, and a long fill must not delay a short one.
-      Fetch fetch =
-          copies.getCoverageByLayer().keySet().stream()
-              .sorted(Comparator.comparingLong(this::countFetches))
-              .map(this::findUnfetchedPart)
-              .filter(Objects::nonNull)
-              .findFirst()
-              .orElse(null);
-      if (mayChangeLayers
-          && !missingChunks.isEmpty()
-          && (fetch == null || countFetches(fetch.layer) > countFetches(Layer.SPANS))) {
-        copies.addSpans(List.of(missingChunks.removeFirst()));
-      } else if (fetch != null) {
+      Fetch fetch = findUnfetchedPart();
+      if (fetch != null) {
         startFetch(fetch);
+      } else if (mayAddChunks && !missingChunks.isEmpty()) {
+        copies.addSpans(List.of(missingChunks.removeFirst()));
       } else {
         return;
       }
     }
   }
 
-  private long countFetches(Layer layer) {
-    return fetches.stream().filter(fetch -> fetch.layer.equals(layer)).count();
-  }
-
   /**
    * Returns a random part of a gap within one range, so that nodes read from different replicas.
    */
-  private @Nullable Fetch findUnfetchedPart(Layer layer) {
-    List<Gap> gaps = copies.getCoverage(layer).gaps();
+  private @Nullable Fetch findUnfetchedPart() {
+    List<Gap> gaps = copies.getCoverage().gaps();
     RandomGenerator random = context.environment().getRandom();
     int firstGapIndex = gaps.isEmpty() ? 0 : random.nextInt(gaps.size());
     for (int gapOffset = 0; gapOffset < gaps.size(); gapOffset++) {
@@ -182,9 +135,8 @@ final class VersionFetcher {
       List<Span> spans = new ArrayList<>(cutAtRanges(gap.span()));
       Collections.shuffle(spans, random);
       for (Span span : spans) {
-        if (fetches.stream()
-            .noneMatch(fetch -> fetch.layer.equals(layer) && fetch.part.span().overlaps(span))) {
-          return new Fetch(layer, gap.withSpan(span));
+        if (fetches.stream().noneMatch(fetch -> fetch.part.span().overlaps(span))) {
+          return new Fetch(gap.withSpan(span));
         }
       }
     }
@@ -200,12 +152,7 @@ final class VersionFetcher {
     Gap part = fetch.part;
     CopySources.VersionRequest request =
         new CopySources.VersionRequest(
-            part.afterTimestamp(),
-            part.throughPosition(),
-            fetch.layer.hasColumns()
-                ? Math.min(MAX_SCAN_BYTES, SCANNED_CHUNK_COUNT * context.chunkBytes())
-                : 2 * context.chunkBytes(),
-            fetch.layer);
+            part.afterTimestamp(), part.throughPosition(), 2 * context.chunkBytes());
     Range range =
         context.getState().getRangeMap().findRange(part.span().keyspace(), part.span().getStart());
     Peer source =
@@ -248,14 +195,9 @@ final class VersionFetcher {
     }
     if (!budget.tryReserve(chunk.getByteCount())) {
       fetches.remove(fetch);
-      if (spaceReclaimer.test(chunk.getByteCount() + 1L)) {
-        failureDelay.recordFailure();
-        return;
-      }
       missingChunks.clear();
-      missingPredicates = List.of();
       nextAdditionNanos = context.loop().getNanoTime() + BUDGET_RETRY_DELAY.toNanos();
-      copies.dropSpans(fetch.layer, List.of(span));
+      copies.dropSpans(List.of(span));
       return;
     }
     copies.raiseWatermark(reply.watermark());
@@ -267,7 +209,6 @@ final class VersionFetcher {
           fetches.remove(fetch);
           if (!fetch.isCancelled) {
             copies.closeGap(
-                fetch.layer,
                 fetch.part.withSpan(Span.of(span.keyspace(), span.getStart(), chunk.end())));
           }
           startFetches(false);
@@ -280,7 +221,7 @@ final class VersionFetcher {
     failureDelay.recordFailure();
     // The replica has collected retractions that the copied versions need.
     if (failure.getCode() == StoreException.Code.SNAPSHOT_COLLECTED && !fetch.isCancelled) {
-      copies.dropSpans(fetch.layer, List.of(fetch.part.span()));
+      copies.dropSpans(List.of(fetch.part.span()));
     }
   }
 

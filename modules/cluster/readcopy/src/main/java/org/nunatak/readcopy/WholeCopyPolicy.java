@@ -20,8 +20,20 @@ final class WholeCopyPolicy {
   /** Fewer recent lookups are no workload. */
   private static final double START_LOOKUP_COUNT = 500;
 
-  /** A lookup is a round of a query, which has about two calls where a graph is this small. */
-  private static final double LOOKUP_NANOS = 2 * CopyCosts.CALL_NANOS;
+  /**
+   * The CPU time of a lookup: a round of a query, which has about two calls where a graph is this
+   * small. See journal/column-copies.md for this and the following costs.
+   */
+  private static final double LOOKUP_NANOS = 1_200_000;
+
+  /** Receiving one log record and applying it to the copies. */
+  private static final double RECORD_NANOS = 35_000;
+
+  /** Copying one byte, on both nodes. */
+  private static final double BYTE_NANOS = 20;
+
+  /** A copy must save the cost of its bytes within this time. */
+  private static final Duration AMORTIZATION_PERIOD = Duration.ofMinutes(10);
 
   /** An order is copied from this fraction of all lookups on. */
   private static final double MIN_ORDER_FRACTION = 0.01;
@@ -75,8 +87,7 @@ final class WholeCopyPolicy {
       keyspaces = used;
     }
     boolean paysUpkeep =
-        HYSTERESIS_FACTOR * lookupCount * LOOKUP_NANOS
-                >= records.getSum(nowNanos) * CopyCosts.RECORD_NANOS
+        HYSTERESIS_FACTOR * lookupCount * LOOKUP_NANOS >= records.getSum(nowNanos) * RECORD_NANOS
             || isWorthCopying(0, budgetBytes, nowNanos);
     if (!paysUpkeep || budgetBytes == 0 || sumBytes(keyspaces, bytesByKeyspace) > budgetBytes) {
       keyspaces = List.of();
@@ -87,7 +98,8 @@ final class WholeCopyPolicy {
   private boolean isWorthCopying(long byteCount, long budgetBytes, long nowNanos) {
     return (double) byteCount <= ADMISSION_FRACTION * (double) budgetBytes
         && recentLookups.getRatePerSecond(nowNanos) * LOOKUP_NANOS
-            >= CopyCosts.computeNanosPerSecond(byteCount, recentRecords.getRatePerSecond(nowNanos));
+            >= (double) byteCount * BYTE_NANOS / (double) AMORTIZATION_PERIOD.toSeconds()
+                + recentRecords.getRatePerSecond(nowNanos) * RECORD_NANOS;
   }
 
   private List<Keyspace> listUsedKeyspaces(long nowNanos) {

@@ -13,9 +13,7 @@ import org.nunatak.query.access.ClusterSource;
 import org.nunatak.query.access.FetchTree;
 import org.nunatak.query.access.StatementSource;
 import org.nunatak.query.algebra.Operands;
-import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.fetch.QueryTrees;
-import org.nunatak.replica.LocalRead;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermBatchBuilder;
 import org.nunatak.term.TermBytes;
@@ -91,11 +89,7 @@ final class ConstantLookup {
   }
 
   /** Gives {@code terms} the IDs of the unknown constants, and {@code recorder} the absent ones. */
-  void resolveConstants(
-      StatementSource source,
-      @Nullable LocalRead copyRead,
-      QueryTerms terms,
-      @Nullable ReadRecorder recorder) {
+  void resolveConstants(StatementSource source, QueryTerms terms, @Nullable ReadRecorder recorder) {
     TermBatch batch = unknownTerms.build();
     if (!(canStartTrees
         && source instanceof ClusterSource cluster
@@ -104,11 +98,10 @@ final class ConstantLookup {
       return;
     }
     QueryTrees trees = query.getTrees(this::isLiteral);
-    ColumnSource columns = new ColumnSource(cluster, copyRead, _ -> false, _ -> {});
-    columns.startFetch(trees.createTasks(constants));
+    cluster.startFetch(trees.createTasks(constants));
     List<FetchTree.Task> tasks =
         trees.createTasks(constants, operand -> termIndexes[Operands.getConstantIndex(operand)]);
-    long[] ids = cluster.findIds(batch, columns.selectRemoteTasks(tasks));
+    long[] ids = cluster.findIds(batch, tasks);
     if (recorder != null) {
       recorder.recordAbsentTerms(batch, ids);
     }

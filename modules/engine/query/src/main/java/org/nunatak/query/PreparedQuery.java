@@ -13,7 +13,6 @@ import org.nunatak.expression.QueryTerms;
 import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.LogicalQuery;
 import org.nunatak.query.algebra.QueryAlgebra;
-import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.fetch.QueryTrees;
 import org.nunatak.query.planner.PlanCache;
 import org.nunatak.term.TermBatch;
@@ -34,7 +33,6 @@ public final class PreparedQuery {
   private final LogicalQuery query;
   private final PlanCache plans;
   private final TermBatch fixedTerms;
-  private final ColumnUsage columnUsage;
 
   /** It has the same constants, and keeps what the runs of all its variants have learned. */
   private final @Nullable PreparedQuery original;
@@ -59,7 +57,6 @@ public final class PreparedQuery {
     this.query = algebra.translateQuery();
     this.plans = planCacheFactory.apply(query);
     this.fixedTerms = TermBatch.fromNodes(query.symbols().getFixedConstants());
-    this.columnUsage = original != null ? original.columnUsage : new ColumnUsage(query, fixedTerms);
   }
 
   /** Returns the variant of this query that has {@code determinism}. */
@@ -90,10 +87,6 @@ public final class PreparedQuery {
         + (algebra.schema() == null
             ? 0
             : BYTES_PER_SCHEMA_BYTE * algebra.schema().countTermBytes());
-  }
-
-  public ColumnUsage getColumnUsage() {
-    return columnUsage;
   }
 
   QueryAlgebra getAlgebra() {

@@ -35,7 +35,6 @@ import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.QueryAlgebra;
 import org.nunatak.query.algebra.RankedSearch;
 import org.nunatak.query.algebra.SchemaSource;
-import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.distributed.NodeServices;
 import org.nunatak.query.distributed.PlannedQuery;
 import org.nunatak.query.distributed.StageCoordinator;
@@ -235,7 +234,7 @@ public final class QueryEngine implements AutoCloseable {
       return null;
     }
     StatementSource source = openSource(snapshot, terms.getDeadline());
-    lookup.resolveConstants(source, snapshot.getCopyRead(), terms, recorder);
+    lookup.resolveConstants(source, terms, recorder);
     return source;
   }
 
@@ -278,7 +277,7 @@ public final class QueryEngine implements AutoCloseable {
                 return true;
               });
       long messageCount =
-          ColumnSource.unwrapSource(planned.bindings().source()) instanceof ClusterSource source
+          planned.bindings().source() instanceof ClusterSource source
               ? source.getMessageCount()
               : 0L;
       return steps
@@ -463,13 +462,9 @@ public final class QueryEngine implements AutoCloseable {
         request.source() != null
             ? request.source()
             : openSource(request.snapshot(), request.terms().getDeadline());
-    // A source of columns has only the predicates of its query, which a shared cache must not keep.
-    source =
-        request.pendingCommits() != null
-            ? request.pendingCommits().applyTo(source)
-            : query
-                .getColumnUsage()
-                .openSource(source, request.snapshot().getCopyRead(), constants);
+    if (request.pendingCommits() != null) {
+      source = request.pendingCommits().applyTo(source);
+    }
     source =
         RestrictedSource.restrictSource(
             source, request.readableGraphs(), gateway, request.terms().getDeadline());

@@ -3,12 +3,9 @@ package org.nunatak.sparql;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.nunatak.gateway.Gateway;
@@ -42,9 +39,6 @@ final class ForwardServer {
   private final long prefixHash;
   private final QueryHandler handler;
   private final Map<Long, ForwardedResult> resultsById = new ConcurrentHashMap<>();
-
-  /** The arrival times of the queries that wait for a thread. */
-  private final Queue<Long> arrivalNanos = new ConcurrentLinkedQueue<>();
 
   private final HandlerQueue threads = new HandlerQueue(Thread::startVirtualThread);
 
@@ -103,15 +97,6 @@ final class ForwardServer {
     if (query.options().prefixHash() != prefixHash) {
       return createRefusal("the node has other default prefixes");
     }
-    ForwardMessages.HolderRequest holderRequest = query.holderRequest();
-    if (holderRequest != null && !gateway.getReadCopies().hasColumns()) {
-      return createRefusal("the node has no copied columns");
-    }
-    long nowNanos = System.nanoTime();
-    long queueNanos = nowNanos - Objects.requireNonNullElse(arrivalNanos.peek(), nowNanos);
-    if (holderRequest != null && queueNanos > holderRequest.maxQueueNanos()) {
-      return createRefusal("forwarded queries wait longer than maxQueueNanos");
-    }
     if (resultsById.size() >= MAX_QUERY_COUNT) {
       return createRefusal("the node already runs %d forwarded queries".formatted(MAX_QUERY_COUNT));
     }
@@ -128,11 +113,7 @@ final class ForwardServer {
       return createRefusal("the node is shutting down");
     }
     CompletableFuture<ForwardMessages.Part> firstPart = result.requestPart();
-    arrivalNanos.add(nowNanos);
-    threads.addHandler(() -> {
-      arrivalNanos.remove();
-      runQuery(query, ticket, result);
-    });
+    threads.addHandler(() -> runQuery(query, ticket, result));
     return firstPart;
   }
 

@@ -23,7 +23,6 @@ final class ForwardedResult implements ResponseSink {
 
   private volatile @Nullable Throwable failure;
   private long timestamp;
-  private ForwardMessages.@Nullable HolderReport report;
   private int reservedBytes;
   private boolean hasSentPart;
 
@@ -82,10 +81,6 @@ final class ForwardedResult implements ResponseSink {
     }
   }
 
-  void setReport(ForwardMessages.HolderReport holderReport) {
-    report = holderReport;
-  }
-
   @Override
   public void discardOutput() {
     buffer.reset();
@@ -94,7 +89,7 @@ final class ForwardedResult implements ResponseSink {
   void sendPart(boolean isLast) {
     waitForRequest();
     hasSentPart = true;
-    reply.complete(new ForwardMessages.Part(timestamp, buffer.toByteArray(), isLast, report));
+    reply.complete(new ForwardMessages.Part(timestamp, buffer.toByteArray(), isLast));
     buffer.reset();
   }
 

@@ -2,34 +2,25 @@ package org.nunatak.sparql;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.Snapshot;
-import org.nunatak.protocol.Futures;
-import org.nunatak.protocol.PatternSet;
 import org.nunatak.query.ReadRecorder;
-import org.nunatak.runtime.StoreException;
 import org.nunatak.sparql.evaluation.DatasetClause;
 import org.nunatak.sparql.evaluation.Evaluation;
 import org.nunatak.sparql.evaluation.QueryRunner;
 import org.nunatak.sparql.evaluation.QueryShape;
 import org.nunatak.sparql.inference.InferenceCompiler;
 import org.nunatak.sparql.syntax.Nesting;
-import org.nunatak.storage.key.IndexOrder;
 
 /** Runs a query once, on this node and at a given snapshot. Thread-safe and blocking. */
 final class LocalExecutor {
-  /** A holder reports more reads than this in a coarser form. */
-  private static final int MAX_REPORTED_PATTERN_COUNT = 256;
 
   private final QueryRunner runner;
   private final InferenceCompiler inference;
-  private final QueryRouter router;
 
-  LocalExecutor(QueryRunner runner, InferenceCompiler inference, QueryRouter router) {
+  LocalExecutor(QueryRunner runner, InferenceCompiler inference) {
     this.runner = runner;
     this.inference = inference;
-    this.router = router;
   }
 
   /** Writes the result at the snapshot of {@code options}, and reports its reads. */
@@ -38,47 +29,10 @@ final class LocalExecutor {
       RequestOptions options,
       @Nullable ReadRecorder recorder,
       ResultFormat format,
-      ResponseSink sink,
-      RoundTrace trace) {
+      ResponseSink sink) {
     try (Snapshot snapshot = runner.openSnapshot(options)) {
-      writeResultAt(snapshot, recorder, query, options, format, sink, trace);
+      writeResultAt(snapshot, recorder, query, options, format, sink);
     }
-  }
-
-  /** Writes the result of a query that another node has sent to this node's read copies. */
-  ForwardMessages.HolderReport writeHolderResult(
-      ForwardMessages.HolderRequest request,
-      ParsedQuery query,
-      RequestOptions options,
-      ResultFormat format,
-      ResponseSink sink,
-      RoundTrace trace) {
-    Gateway gateway = runner.getGateway();
-    long timestamp = request.timestamp();
-    try (Snapshot snapshot = Futures.await(gateway.openPeerSnapshot(timestamp))) {
-      if (snapshot.getCopyRead() == null) {
-        throw new StoreException(
-            StoreException.Code.UNAVAILABLE,
-            "the read copies lack snapshot %d".formatted(timestamp));
-      }
-      long startNanos = System.nanoTime();
-      ReadRecorder recorder = request.reportsReads() ? new ReadRecorder() : null;
-      writeResultAt(snapshot, recorder, query, options, format, sink, trace);
-      return new ForwardMessages.HolderReport(
-          new ForwardMessages.SnapshotInterval(timestamp, timestamp),
-          gateway.getLeaderTracker().getKnownPoint(timestamp),
-          System.nanoTime() - startNanos,
-          options.deadline().isLongRequest(),
-          recorder == null ? null : limitReads(recorder.getReads()));
-    }
-  }
-
-  private static ReadRecorder.Reads limitReads(ReadRecorder.Reads reads) {
-    return reads.patterns().length <= MAX_REPORTED_PATTERN_COUNT * IndexOrder.COLUMN_COUNT
-        ? reads
-        : new ReadRecorder.Reads(
-            new PatternSet(MAX_REPORTED_PATTERN_COUNT).addPatterns(reads.patterns()).toArray(),
-            reads.terms());
   }
 
   private void writeResultAt(
@@ -87,8 +41,7 @@ final class LocalExecutor {
       ParsedQuery query,
       RequestOptions options,
       ResultFormat format,
-      ResponseSink sink,
-      RoundTrace trace) {
+      ResponseSink sink) {
     sink.setSnapshot(snapshot.getTimestamp());
     InferenceCompiler.ResultWriter writer =
         (shape, runOptions, output) ->
@@ -97,17 +50,14 @@ final class LocalExecutor {
                 query.variableNames,
                 format,
                 output);
-    long elapsedNanos =
-        Nesting.guardStack(() -> {
-          long startNanos = System.nanoTime();
-          if (options.usesInference()) {
-            inference.writeResult(query.shape, snapshot, options, recorder, sink, writer);
-          } else {
-            writer.writeResult(query.shape, options, sink);
-          }
-          return System.nanoTime() - startNanos;
-        });
-    router.recordLocalRun(query, options, trace, elapsedNanos);
+    Nesting.guardStack(() -> {
+      if (options.usesInference()) {
+        inference.writeResult(query.shape, snapshot, options, recorder, sink, writer);
+      } else {
+        writer.writeResult(query.shape, options, sink);
+      }
+      return null;
+    });
   }
 
   /** Returns the plan of a query; with {@code analyze}, runs it and adds the actual figures. */

@@ -7,19 +7,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.read.RoundTrace;
 import org.nunatak.gateway.snapshot.SnapshotPredictor;
 import org.nunatak.protocol.ChangeWindow;
 import org.nunatak.protocol.Futures;
-import org.nunatak.protocol.Lineage;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.query.ReadRecorder;
 import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.runtime.memory.MemoryAccount;
 
 /**
  * Owns one query from its arrival until its result is released. See journal/validation-by-key.md.
@@ -47,8 +44,7 @@ final class QueryCoordinator {
   private static final int MAX_DEFERRED_READ_COUNT = 256;
 
   /** What all queries of a node share. */
-  record Services(
-      Gateway gateway, QueryRouter router, QueryForwarder forwarder, LocalExecutor executor) {}
+  record Services(Gateway gateway, QueryForwarder forwarder, LocalExecutor executor) {}
 
   /**
    * A query and the receiver of its result.
@@ -189,26 +185,24 @@ final class QueryCoordinator {
     /** The changes from the run's snapshot to the current one; null unless those may differ. */
     private @Nullable CompletableFuture<ChangeWindow> changes;
 
-    /** Tells whether changes may affect the run. Without recorded reads, any change may. */
-    private Predicate<ChangeWindow> dependsOnChanges = window -> !window.isEmpty();
-
+    /** Present together with {@link #changes}. */
     private @Nullable ReadRecorder recorder;
+
     private volatile boolean isReleased;
 
     Void executeQuery() {
       // Parsing can take seconds, and a forwarded query opens its snapshot on another node.
       Futures.await(options.deadline().getAuthorization().confirmAt(0));
-      if (request.isForwarded() || !(tryRunOnHolder() || tryDelegate())) {
+      if (request.isForwarded() || !tryDelegate()) {
         runLocally();
       }
       return null;
     }
 
     private void runLocally() {
-      chooseSnapshot(true);
+      chooseSnapshot();
       if (changes != null) {
         recorder = new ReadRecorder(this::requireValidReads);
-        dependsOnChanges = recorder::mayBeAffected;
       }
       services
           .executor()
@@ -217,65 +211,25 @@ final class QueryCoordinator {
               options.withSnapshot(timestamp, options.deadline()),
               recorder,
               request.format(),
-              this,
-              trace);
-    }
-
-    private boolean tryRunOnHolder() {
-      QueryRouter.Holders holders = services.router().findHolders(query, options);
-      if (holders == null) {
-        return false;
-      }
-      chooseSnapshot(false);
-      try (MemoryAccount memory = services.forwarder().openResultAccount(options.deadline())) {
-        QueryForwarder.HolderResult result =
-            services
-                .forwarder()
-                .fetchResult(
-                    holders.nodeIds(),
-                    createForwardedRequest(),
-                    new ForwardMessages.HolderRequest(
-                        timestamp, holders.maxQueueNanos(), changes != null),
-                    holders.history(),
-                    memory);
-        if (result == null || !sharesHistory(result.report().knownPoint())) {
-          changes = null;
-          return false;
-        }
-        ReadRecorder.Reads reads = result.report().reads();
-        if (reads != null) {
-          dependsOnChanges = window -> window.mayChangePatterns(reads.patterns(), reads.terms());
-        }
-        hasRunElsewhere = true;
-        result.writeTo(this);
-        return true;
-      }
-    }
-
-    private boolean sharesHistory(Lineage.Point holderPoint) {
-      try {
-        services.gateway().getLeaderTracker().checkSharedHistory(holderPoint);
-        return true;
-      } catch (StoreException _) {
-        return false;
-      }
+              this);
     }
 
     /** The delegate chooses and validates the snapshot, and this node only the grants. */
     private boolean tryDelegate() {
-      List<Long> nodeIds = services.router().listDelegates(query);
+      List<Long> nodeIds = services.forwarder().listDelegates(query);
       hasRunElsewhere =
           !nodeIds.isEmpty()
-              && services.forwarder().streamResult(nodeIds, createForwardedRequest()).isPresent();
+              && services
+                  .forwarder()
+                  .streamResult(
+                      nodeIds,
+                      new QueryForwarder.Request(query.text, options, request.format(), this))
+                  .isPresent();
       return hasRunElsewhere;
     }
 
-    private QueryForwarder.Request createForwardedRequest() {
-      return new QueryForwarder.Request(query.text, options, request.format(), this);
-    }
-
     /** Sets {@link #timestamp} and {@link #changes}. */
-    private void chooseSnapshot(boolean needsConstants) {
+    private void chooseSnapshot() {
       if (options.snapshot().isPresent()) {
         timestamp = options.snapshot().getAsLong();
         return;
@@ -284,7 +238,7 @@ final class QueryCoordinator {
       OptionalLong prediction =
           mayPredictSnapshot ? predictor.predictSnapshot() : OptionalLong.empty();
       CompletableFuture<Long> answer = requestCurrentTimestamp(prediction.orElse(0));
-      if (needsConstants && prediction.isEmpty() && !answer.isDone()) {
+      if (prediction.isEmpty() && !answer.isDone()) {
         Futures.await(services.executor().prefetchConstants(query), options.deadline());
       }
       if (prediction.isEmpty()
@@ -337,7 +291,7 @@ final class QueryCoordinator {
         return CompletableFuture.completedFuture(true);
       }
       return changes.thenCompose(window -> {
-        if (dependsOnChanges.test(window)) {
+        if (requireNonNull(recorder).mayBeAffected(window)) {
           return CompletableFuture.completedFuture(false);
         }
         timestamp = requireNonNull(currentTimestamp).join();

@@ -37,7 +37,6 @@ public final class SparqlService {
   private final UpdateRunner updateRunner;
   private final GraphStore graphStore;
 
-  private final QueryRouter router;
   private final LocalExecutor executor;
   private final QueryCoordinator.Services services;
   private final ForwardServer forwardServer;
@@ -58,11 +57,9 @@ public final class SparqlService {
     graphStore = new GraphStore(runner, updateRunner);
 
     long prefixHash = settings.defaultPrefixes().computeHash();
-    router = new QueryRouter(gateway, inference);
-    executor = new LocalExecutor(runner, inference, router);
+    executor = new LocalExecutor(runner, inference);
     services =
-        new QueryCoordinator.Services(
-            gateway, router, new QueryForwarder(gateway, prefixHash), executor);
+        new QueryCoordinator.Services(gateway, new QueryForwarder(gateway, prefixHash), executor);
     forwardServer = new ForwardServer(gateway, prefixHash, this::executeForwarded);
     forwardServer.registerMethods();
   }
@@ -154,24 +151,12 @@ public final class SparqlService {
       ResultFormat format,
       ForwardedResult result) {
     ParsedQuery query = parseQuery(message.text(), options);
-    ForwardMessages.HolderRequest holderRequest = message.holderRequest();
     RoundTrace trace = new RoundTrace();
-    if (holderRequest != null) {
-      result.setReport(
-          trace.traceRequest(() ->
-              executor.writeHolderResult(holderRequest, query, options, format, result, trace)));
-    } else {
-      QueryCoordinator.Request request =
-          new QueryCoordinator.Request(query, options, ticket, true, format, result);
-      Futures.await(new QueryCoordinator(services, request, null, trace).startQuery());
-    }
+    QueryCoordinator.Request request =
+        new QueryCoordinator.Request(query, options, ticket, true, format, result);
+    Futures.await(new QueryCoordinator(services, request, null, trace).startQuery());
     trace.addCall(ForwardMessages.START.name());
     traceListener.accept(trace);
-  }
-
-  @VisibleForTesting
-  @Nullable QueryShape findRoutedShape(ParsedQuery query, RequestOptions options) {
-    return router.findRoutedShape(query, options);
   }
 
   @VisibleForTesting

@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
@@ -101,7 +100,6 @@ class DifferentialTest {
     }
   }
 
-  /** {@link #agreesWithJenaOnCopiedColumns} has the reads that combine copies and replicas. */
   @Test
   void agreesWithJenaOnReadCopies() throws InterruptedException {
     forcedPlanCount = 1;
@@ -184,12 +182,11 @@ class DifferentialTest {
     cluster.waitUntilCopied();
   }
 
-  /** Repeats forwarded queries across updates, and runs them at the previous snapshot too. */
+  /** Repeats queries on remote data across updates, and runs them at the previous snapshot too. */
   @Test
-  void agreesWithJenaOnCopiedColumns() throws InterruptedException {
+  void agreesWithJenaOnRepeatedRemoteQueries() {
     forcedPlanCount = 0;
-    try (TestCluster cluster = TestCluster.startWithColumnCopies(directory, 7)) {
-      LongAdder forwardedCount = cluster.countForwardedQueries();
+    try (TestCluster cluster = TestCluster.startWithoutCopies(directory, 7)) {
       for (int seed : getSeeds(2)) {
         RandomSparql generator = new RandomSparql(seed, false);
         List<String> queries = Stream.generate(generator::generateQuery).limit(21).toList();
@@ -203,9 +200,6 @@ class DifferentialTest {
                   ? "DROP ALL ; INSERT DATA { " + generator.generateQuads(150) + " }"
                   : generator.generateUpdate());
           snapshot = cluster.runUpdate(updates.getLast());
-          if (index == 1) {
-            cluster.waitForColumnHolders(queries);
-          }
           DatasetGraph expected = applyUpdates(updates);
           for (String query : queries) {
             compareQuery(cluster, query, expected, OptionalLong.empty());
@@ -215,7 +209,6 @@ class DifferentialTest {
           }
         }
       }
-      assertThat(forwardedCount.sum()).as("forwarded queries").isGreaterThan(50);
     }
     assertNoDifferences();
   }

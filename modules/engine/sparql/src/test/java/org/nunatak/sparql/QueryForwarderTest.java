@@ -63,17 +63,7 @@ final class QueryForwarderTest {
   }
 
   @Test
-  void nodesWithoutColumnsOrWithOtherPrefixesLeaveTheQueryToItsSender() {
-    RequestOptions options = TestCluster.createOptions();
-    assertThat(
-            forwarder.fetchResult(
-                listNodeIds(1, 2),
-                new QueryForwarder.Request(SMALL_QUERY, options, ResultFormat.TSV, (_, _, _) -> {}),
-                new ForwardMessages.HolderRequest(
-                    getGateway(0).getKnownTimestamp(), Long.MAX_VALUE, false),
-                new ShapeHistory(0),
-                forwarder.openResultAccount(options.deadline())))
-        .isNull();
+  void nodesWithOtherPrefixesLeaveTheQueryToItsSender() {
     forwarder =
         new QueryForwarder(
             getGateway(0), DefaultPrefixes.parseDeclarations("PREFIX a: <urn:a>").computeHash());

@@ -10,17 +10,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
@@ -30,14 +25,12 @@ import org.apache.jena.sparql.exec.RowSet;
 import org.apache.jena.sparql.exec.RowSetRewindable;
 import org.nunatak.gateway.Gateway;
 import org.nunatak.gateway.access.GraphAccess;
-import org.nunatak.gateway.context.ReadCopies;
 import org.nunatak.load.write.BulkWriters;
 import org.nunatak.node.LocalCluster;
 import org.nunatak.protocol.ClusterSettings;
 import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.GraphScope;
 import org.nunatak.query.QueryEngine;
-import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.distributed.StageCoordinator;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.text.TextSearch;
@@ -112,17 +105,10 @@ final class TestCluster implements AutoCloseable {
     this(directory, nodeCount, ClusterSettings.DEFAULTS, _ -> false);
   }
 
-  /** Starts a cluster with small ranges, whose read copies have room only for columns. */
-  static TestCluster startWithColumnCopies(Path directory, int nodeCount) {
-    TestCluster cluster =
-        new TestCluster(
-            directory, nodeCount, DifferentialTest.createSettings(1024, 1 << 20), _ -> false);
-    // The lexicon keeps this term, so that no whole copy fits.
-    byte[] padding = new byte[2 << 20];
-    new Random(0).nextBytes(padding);
-    cluster.runUpdate(
-        "INSERT DATA { <urn:s> <urn:p> '" + HexFormat.of().formatHex(padding) + "' }");
-    return cluster;
+  /** Starts a cluster with small ranges and no read copies, so that queries read other nodes. */
+  static TestCluster startWithoutCopies(Path directory, int nodeCount) {
+    return new TestCluster(
+        directory, nodeCount, DifferentialTest.createSettings(1024, 0), _ -> false);
   }
 
   static RequestOptions createOptions() {
@@ -200,56 +186,6 @@ final class TestCluster implements AutoCloseable {
       explainQuery("SELECT * { ?s ?p ?o . ?o ?q ?r }");
       Thread.sleep(10);
     }
-  }
-
-  /**
-   * Reports a high rate of {@code queries}, which have run before, until every node knows their
-   * holders.
-   */
-  void waitForColumnHolders(List<String> queries) throws InterruptedException {
-    waitForColumnHolders(queries, createOptions());
-  }
-
-  void waitForColumnHolders(List<String> queries, RequestOptions options)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-    List<ReadCopies> copies =
-        IntStream.range(0, services.size())
-            .mapToObj(index -> cluster.getGateway(index).getReadCopies())
-            .toList();
-    List<ColumnUsage> usages =
-        services.stream()
-            .flatMap(service ->
-                queries.stream()
-                    .map(query ->
-                        Objects.requireNonNull(
-                                service.findRoutedShape(
-                                    service.parseQuery(PREFIXES + query, options), options))
-                            .getColumnUsage()))
-            .filter(usage ->
-                usage.getShapeKey() != ColumnUsage.NO_SHAPE_KEY && !usage.listColumns().isEmpty())
-            .toList();
-    // Calls that a holder reports do not show what forwarding saves, so the nodes report in turn.
-    int reportCount = 0;
-    while (copies.stream()
-        .anyMatch(node ->
-            usages.stream()
-                .anyMatch(usage -> node.findHolders(usage.getShapeKey(), List::of).isEmpty()))) {
-      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
-      ReadCopies reporter = copies.get(reportCount++ % copies.size());
-      usages.forEach(
-          usage -> reporter.recordQuery(usage.getShapeKey(), usage::listColumns, 100, 0));
-      Thread.sleep(50);
-    }
-  }
-
-  /** Returns a counter of the queries that nodes run for other nodes from now on. */
-  LongAdder countForwardedQueries() {
-    LongAdder count = new LongAdder();
-    services.forEach(service ->
-        service.setTraceListener(
-            trace -> count.add(trace.getRoundsByCause().containsKey("sparql.forward") ? 1 : 0)));
-    return count;
   }
 
   long countTextSearches() {

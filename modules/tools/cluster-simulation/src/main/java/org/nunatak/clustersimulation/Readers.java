@@ -8,7 +8,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.nunatak.gateway.context.ColumnRead;
 import org.nunatak.gateway.dictionary.TermAttachment;
 import org.nunatak.gateway.dictionary.TermAttachments;
 import org.nunatak.gateway.snapshot.Snapshot;
@@ -134,12 +133,7 @@ final class Readers {
               if (copyRead != null) {
                 checkLocalRead(session, "read of a copy", copyRead, span);
               }
-              ColumnLookups columnLookups = new ColumnLookups(context, checkers, vocabulary);
-              if (copyRead instanceof ColumnRead columnRead) {
-                columnLookups.checkColumns(session, columnRead);
-              }
-              columnLookups.recordQueries(session);
-              // A node with a whole copy takes no columns, so only half of the nodes ask for one.
+              // The other half of the nodes keep reading from the replicas.
               boolean isWholeCopyRequested = session.getNode().getGateway().getNodeId() % 2 == 0;
               for (int count = 0; isWholeCopyRequested && count < LOOKUPS_PER_READ; count++) {
                 session

@@ -18,7 +18,7 @@ import org.nunatak.storage.key.Key;
 /** Read copies are filled over links on which each response exceeds the initial timeout. */
 final class ReadCopyTimeoutTest {
   @ParameterizedTest
-  @ValueSource(strings = {"copy.readVersions", "copy.readTermFile"})
+  @ValueSource(strings = {"copy.readSpan", "copy.readTermFile"})
   void copiesAreFilledIfEachResponseTakesElevenSeconds(String methodName) {
     SettledCluster settled =
         SettledCluster.startCluster(Scenario.createLarge(1, 4, ClusterSettings.DEFAULTS));

@@ -1,8 +1,6 @@
 package org.nunatak.gateway.context;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.SpanSet;
@@ -27,26 +25,6 @@ public interface ReadCopies extends AutoCloseable {
     public static final Statistics NONE = new Statistics(0, 0, 0, false);
   }
 
-  /**
-   * Records that a short query has run on this node.
-   *
-   * @param shapeKey the same on all nodes for queries that differ only in their parameters
-   * @param columns supplies what such queries read
-   * @param callCount the reads that this one has sent to other nodes
-   */
-  void recordQuery(long shapeKey, Supplier<List<Column>> columns, int callCount, long elapsedNanos);
-
-  /**
-   * Returns the nodes that recently had the columns of a frequent shape, or else most of {@code
-   * expectedColumns}. It is only a hint.
-   */
-  List<Long> findHolders(long shapeKey, Supplier<List<Column>> expectedColumns);
-
-  /**
-   * Returns whether this node serves any column, so that forwarding a query to it may be useful.
-   */
-  boolean hasColumns();
-
   /** Records that a query looks up {@code key}, wherever that is stored. */
   void recordLookup(IndexOrder order, Key key);
 
@@ -55,10 +33,7 @@ public interface ReadCopies extends AutoCloseable {
    */
   CompletableFuture<Void> waitForApplied(long position);
 
-  /**
-   * Opens the copied statements at {@code timestamp}, or returns null if none is exact there. The
-   * result may be a {@link ColumnRead}.
-   */
+  /** Opens the copied statements at {@code timestamp}, or returns null if none is exact there. */
   @Nullable LocalRead openRead(long timestamp);
 
   /** Returns the ID of each term, or 0 if it is not copied, which does not prove its absence. */
@@ -67,10 +42,7 @@ public interface ReadCopies extends AutoCloseable {
   /** Like {@code Lexicon.getTerms}; a term that is not copied is empty. */
   TermBatch getTerms(long[] ids, int count, int byteLimit);
 
-  /**
-   * Appends the term of {@code id} to {@code target} if a column has it or a recent commit has
-   * minted it.
-   */
+  /** Appends the term of {@code id} to {@code target} if a recent commit has minted it. */
   boolean copyRecentTerm(long id, TermBatchBuilder target);
 
   /** Returns the lexicon spans of which this node has all but the newest terms, in any role. */

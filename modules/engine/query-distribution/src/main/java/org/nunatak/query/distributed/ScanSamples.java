@@ -18,7 +18,6 @@ import org.nunatak.query.access.Keys;
 import org.nunatak.query.access.RecordingSource;
 import org.nunatak.query.access.RestrictedSource;
 import org.nunatak.query.access.StatementSource;
-import org.nunatak.query.column.ColumnSource;
 import org.nunatak.query.execution.ScanKeys;
 import org.nunatak.query.stage.StageEstimate;
 import org.nunatak.runtime.memory.AccountedCache;
@@ -193,9 +192,7 @@ final class ScanSamples {
     return keysByOrder.getValue(
         new RangeCount(order, rangeCount & -Integer.highestOneBit(rangeCount / 4 + 1)),
         () ->
-            ColumnSource.unwrapSource(
-                        RestrictedSource.unwrapForSampling(
-                            RecordingSource.unwrapForSampling(source)))
+            RestrictedSource.unwrapForSampling(RecordingSource.unwrapForSampling(source))
                     instanceof ClusterSource cluster
                 ? cluster.sampleRanges(order, count)
                 : source.sampleKeys(order, List.of(KeyInterval.ALL), count * rangeCount));

@@ -1,7 +1,6 @@
 package org.nunatak.query.access;
 
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nunatak.query.table.Buffers;
 import org.nunatak.storage.key.IndexOrder;
@@ -74,17 +73,5 @@ public record FetchTree(
             ? requirements
             : branches.isEmpty() ? other.requirements : List.of(),
         Stream.concat(branches.stream(), other.branches.stream()).toList());
-  }
-
-  /** Returns the tree with only those subtrees, at any depth, that satisfy {@code filter}. */
-  public FetchTree retainBranches(Predicate<FetchTree> filter) {
-    return new FetchTree(
-        order,
-        star,
-        requirements,
-        branches.stream()
-            .filter(branch -> filter.test(branch.tree))
-            .map(branch -> new Branch(branch.predicate, branch.tree.retainBranches(filter)))
-            .toList());
   }
 }

@@ -17,7 +17,6 @@ import org.nunatak.query.QueryEngine;
 import org.nunatak.query.ResultSink;
 import org.nunatak.query.algebra.Determinism;
 import org.nunatak.query.algebra.SchemaSource;
-import org.nunatak.query.column.ColumnUsage;
 import org.nunatak.query.table.QueryMemory;
 import org.nunatak.sparql.QueryForm;
 import org.nunatak.sparql.ResponseSink;
@@ -108,10 +107,6 @@ public final class QueryShape {
   /** See {@link PreparedQuery#estimateSizeBytes}. */
   public long estimateSizeBytes() {
     return plan.estimateSizeBytes();
-  }
-
-  public ColumnUsage getColumnUsage() {
-    return plan.getColumnUsage();
   }
 
   public boolean hasService() {

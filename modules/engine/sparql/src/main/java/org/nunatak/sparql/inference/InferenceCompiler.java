@@ -123,16 +123,6 @@ public final class InferenceCompiler {
     }
   }
 
-  /**
-   * Returns {@code shape} as it was compiled for the newest known schema, or null. That may be
-   * outdated, so it serves only for routing.
-   */
-  public @Nullable QueryShape findRecentShape(QueryShape shape, RequestOptions options) {
-    Schema schema = schemas.findNewestSchema(options.access().readable());
-    Entry entry = schema == null ? null : shapes.findValue(new Key(shape, schema.getId()));
-    return entry == null ? null : entry.shape;
-  }
-
   private SchemaCache.Lookup startLookup(Snapshot snapshot, RequestOptions options) {
     return schemas.startLookup(
         options.access().readable(), snapshot.getTimestamp(), options.deadline());

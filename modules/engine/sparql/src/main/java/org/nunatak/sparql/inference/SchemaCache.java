@@ -45,12 +45,6 @@ final class SchemaCache {
     return readCount.get();
   }
 
-  /** Returns the newest known schema in {@code graphs}, which may be outdated, or null. */
-  @Nullable Schema findNewestSchema(GraphScope graphs) {
-    Version version = versions.findValue(new Key(graphs, NEWEST_TIMESTAMP));
-    return version == null ? null : version.schema;
-  }
-
   /** Starts to find the schema in {@code graphs} at {@code timestamp}. Does not block. */
   Lookup startLookup(GraphScope graphs, long timestamp, Deadline deadline) {
     return new Lookup(graphs, timestamp, deadline);

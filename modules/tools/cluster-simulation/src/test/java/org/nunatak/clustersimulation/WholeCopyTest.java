@@ -6,11 +6,13 @@ import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs for long enough that nodes copy columns, which the readers then check under faults. */
-final class ColumnCopyTest {
+/**
+ * Runs for long enough that nodes copy all statements, which the readers then check under faults.
+ */
+final class WholeCopyTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void columnsStayExactAcrossCommitsLoadsAndFaults(long seed) {
+  void copiesStayExactAcrossCommitsLoadsAndFaults(long seed) {
     Scenario large = Scenario.createLarge(seed, 8);
     Scenario scenario =
         new Scenario(
@@ -30,7 +32,7 @@ final class ColumnCopyTest {
 
     ClusterSimulation.Summary summary = ClusterSimulation.run(scenario, _ -> {});
 
-    assertThat(summary.counts().getOrDefault("read of a column", 0L)).isGreaterThan(20);
+    assertThat(summary.counts().getOrDefault("read of a copy", 0L)).isGreaterThan(20);
     assertThat(summary.counts().getOrDefault(CompleteChangeWindows.EVENT_NAME, 0L))
         .isGreaterThan(20);
     assertThat(summary.counts().getOrDefault(ForwardedLookups.EVENT_NAME, 0L)).isGreaterThan(100);

@@ -14,7 +14,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,9 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Queries that run on holders ahead of their snapshot, beside commits that change their answers.
+ * Queries that read other nodes ahead of their snapshot, beside commits that change their answers.
  */
-final class QueryRouterTest {
+final class CurrentSnapshotTest {
   private static final int NODE_COUNT = 5;
   private static final int ITEM_COUNT = 4;
   private static final int COMMIT_COUNT = 300;
@@ -34,7 +33,7 @@ final class QueryRouterTest {
   /** Its constant is absent from the lexicon until the commit of that number. */
   private static final String MARK_QUERY = "SELECT ?v { :mark%dx :value ?v }";
 
-  /** Its result has several parts. */
+  /** Its result is too large to be withheld. */
   private static final String LARGE_QUERY = "SELECT * { :wide :value ?a, ?b }";
 
   private static final int WIDE_VALUE_COUNT = 300;
@@ -47,8 +46,8 @@ final class QueryRouterTest {
   private final Map<String, NavigableMap<Long, String>> valuesByQuery = new HashMap<>();
 
   @Test
-  void answersAreThoseOfACurrentSnapshot(@TempDir Path directory) throws InterruptedException {
-    try (TestCluster cluster = TestCluster.startWithColumnCopies(directory, NODE_COUNT)) {
+  void answersAreThoseOfACurrentSnapshot(@TempDir Path directory) {
+    try (TestCluster cluster = TestCluster.startWithoutCopies(directory, NODE_COUNT)) {
       cluster.runUpdate(
           IntStream.range(0, WIDE_VALUE_COUNT)
               .mapToObj(value -> Integer.toString(100_000 + value))
@@ -60,17 +59,9 @@ final class QueryRouterTest {
         commitNextValue(cluster);
       }
       for (int node = 0; node < NODE_COUNT; node++) {
-        runQuery(cluster, CHAIN_QUERY.formatted(0));
-      }
-      cluster.waitForColumnHolders(List.of(CHAIN_QUERY.formatted(0)));
-      LongAdder forwardedCount = cluster.countForwardedQueries();
-
-      // No node has run this shape, so only its columns can route it.
-      for (int node = 0; node < NODE_COUNT; node++) {
         assertThat(runQuery(cluster, LARGE_QUERY).rows())
             .hasSize(WIDE_VALUE_COUNT * WIDE_VALUE_COUNT);
       }
-      assertThat(forwardedCount.sumThenReset()).isPositive();
 
       CompletableFuture<Void> writer =
           CompletableFuture.runAsync(() -> {
@@ -89,16 +80,14 @@ final class QueryRouterTest {
       }
       writer.join();
       answers.forEach(this::checkAnswer);
-      assertThat(forwardedCount.sum()).isPositive();
     }
   }
 
   @Test
-  void forwardsInferenceAndUsesTheCurrentSchema(@TempDir Path directory)
-      throws InterruptedException {
+  void inferenceUsesTheCurrentSchema(@TempDir Path directory) {
     String query = "SELECT ?n { :item :link ?n . ?n a :Top }";
     String axiom = " DATA { :Other <http://www.w3.org/2000/01/rdf-schema#subClassOf> :Top }";
-    try (TestCluster cluster = TestCluster.startWithColumnCopies(directory, NODE_COUNT)) {
+    try (TestCluster cluster = TestCluster.startWithoutCopies(directory, NODE_COUNT)) {
       Supplier<List<String>> selectLines =
           () -> cluster.selectLines(query, TestCluster.createOptions().withInference());
       cluster.runUpdate(
@@ -107,8 +96,6 @@ final class QueryRouterTest {
       for (int node = 0; node < NODE_COUNT; node++) {
         assertThat(selectLines.get()).containsExactly(":a");
       }
-      cluster.waitForColumnHolders(List.of(query), TestCluster.createOptions().withInference());
-      LongAdder forwardedCount = cluster.countForwardedQueries();
 
       for (int node = 0; node < NODE_COUNT; node++) {
         cluster.runUpdate("INSERT" + axiom);
@@ -116,7 +103,6 @@ final class QueryRouterTest {
         cluster.runUpdate("DELETE" + axiom);
         assertThat(selectLines.get()).containsExactly(":a");
       }
-      assertThat(forwardedCount.sum()).isPositive();
     }
   }
 

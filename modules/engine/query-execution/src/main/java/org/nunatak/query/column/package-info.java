@@ -1,2 +1,0 @@
-/** Reads of copied columns, and the record of which columns a query needs. */
-package org.nunatak.query.column;
