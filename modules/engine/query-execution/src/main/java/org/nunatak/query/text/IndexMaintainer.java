@@ -38,6 +38,12 @@ final class IndexMaintainer implements AutoCloseable {
 
   private static final Duration MAX_SEGMENT_INTERVAL = Duration.ofSeconds(5);
 
+  /** While a load is parsed, segments are this far apart: merging costs as much as building. */
+  private static final Duration LOAD_SEGMENT_INTERVAL = Duration.ofSeconds(15);
+
+  /** In a large cluster, all parsers of a node can wait this long for the lexicon. */
+  private static final Duration MAX_PARSER_PAUSE = Duration.ofSeconds(3);
+
   /** The fsyncs of a Lucene commit compete with those of the log, so they are rare. */
   private static final Duration COMMIT_INTERVAL = Duration.ofMinutes(1);
 
@@ -77,6 +83,8 @@ final class IndexMaintainer implements AutoCloseable {
   private volatile boolean isEnabled = true;
   private volatile boolean canGrow = true;
   private final LongAdder copiedTermCount = new LongAdder();
+  private volatile long parsingEndNanos = System.nanoTime();
+  private long parsingStartNanos = parsingEndNanos;
   private boolean isUpdating;
   private boolean isShrinking;
   private long retryNanos = System.nanoTime();
@@ -207,6 +215,7 @@ final class IndexMaintainer implements AutoCloseable {
 
   /** Shrinks the index to its disk limit or adds a segment. Returns whether it added one. */
   private boolean resizeIndex() throws IOException {
+    observeParsing();
     BitSet primaryShards = findOwnShards(/* includesStandby= */ false);
     long byteLimit =
         gateway.getDerivedSpace().updateLimit(DerivedSpace.Kind.TEXT_INDEX, index.getFileBytes());
@@ -229,7 +238,8 @@ final class IndexMaintainer implements AutoCloseable {
     }
     // Small segments would have to be merged, and their offers would expire before they are copied.
     if (isParsingLoad()
-        && System.nanoTime() - lastSegmentNanos < MAX_SEGMENT_INTERVAL.toNanos()
+        && System.nanoTime() - Math.max(lastSegmentNanos, parsingStartNanos)
+            < LOAD_SEGMENT_INTERVAL.toNanos()
         && index.countUnindexedTerms(primaryShards) < 2L * batchTermCount) {
       return false;
     }
@@ -347,6 +357,7 @@ final class IndexMaintainer implements AutoCloseable {
 
   /** Charges the time since the previous step, and waits until the next one may start. */
   private void chargeStep() {
+    observeParsing();
     pacer.finishStep();
     long delayNanos;
     do {
@@ -366,7 +377,17 @@ final class IndexMaintainer implements AutoCloseable {
   }
 
   private boolean isParsingLoad() {
-    return !isLoading() && gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD).isActive();
+    return System.nanoTime() - parsingEndNanos < 0;
+  }
+
+  private void observeParsing() {
+    long nowNanos = System.nanoTime();
+    if (isLoading()) {
+      parsingEndNanos = nowNanos;
+    } else if (gateway.getBackgroundScheduler().getAccount(WorkClass.LOAD).isActive()) {
+      parsingStartNanos = isParsingLoad() ? parsingStartNanos : nowNanos;
+      parsingEndNanos = nowNanos + MAX_PARSER_PAUSE.toNanos();
+    }
   }
 
   private boolean isLoading() {
