@@ -33,3 +33,4 @@ Independent testers (models) found these. Each test failed before its fix.
 | With right clocks and late messages, `tests/history` found commits with a time 2.3 s before their requests. A read of a time in between would have included them | A sample of a voter's clock is extrapolated for at most a second, so the median stood still while the leader kept its majority by keep-alive messages | With outdated samples the time continues from `ClockReference`, as it does for two disagreeing clocks. Marking it unknown would refuse times after every such stall | `VoterClocksTest` |
 | In `tests/history`, a `load` through a node that had just joined failed with a stack trace | That node listed no members yet | It answers 503, which the loader repeats | `LoadServiceTest` |
 | In `tests/history`, a cancelled job was listed as running by another node | A list waits for the current snapshot, which on a quiet cluster passed a job's record only with the next commit or checkpoint | The leader acknowledges the start and the end of a job once every snapshot has them | `LateChangeTest` |
+| On a starved machine, `tests/history` had no leader for 37 s and 240 terms. In the simulation, five voters with 0.3 to 0.6 s per disk operation had none after 120 s in 9 of 10 seeds | The backoff began only after a candidate's vote was synced. Before that, a majority without it began the next term. The existing test had two live voters of three, who need each other | An unfinished vote backs off too: 2 to 6 s. Requesting votes before the own sync would be faster, but a late vote could then elect a restarted candidate that has lost entries | `ElectionTest` |

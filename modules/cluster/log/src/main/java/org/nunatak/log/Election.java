@@ -55,8 +55,12 @@ final class Election {
     setTimer(tickCount);
   }
 
-  /** Ends any candidacy without resetting the timer, which only a leader or a vote may do. */
+  /** Ends any candidacy. Only a leader or a vote, also an unfinished one, resets the timer. */
   void abandonCandidacy() {
+    if (phase == Phase.SYNCING) {
+      // The others have begun a later term within one sync, and would do so again and again.
+      prolongElections();
+    }
     phase = Phase.IDLE;
   }
 
@@ -101,10 +105,14 @@ final class Election {
     listener.onCandidacy();
     runAfterVoteSync(() -> {
       // Voters sync before they answer, so slow disks need longer elections.
-      retryTicks = Math.min(retryTicks * 2, Timing.MAX_RETRY_TICKS);
-      setTimer(retryTicks);
+      prolongElections();
       requestVotes(Phase.VOTE);
     });
+  }
+
+  private void prolongElections() {
+    retryTicks = Math.min(retryTicks * 2, Timing.MAX_RETRY_TICKS);
+    setTimer(retryTicks);
   }
 
   /** Handles a request from the current term. */

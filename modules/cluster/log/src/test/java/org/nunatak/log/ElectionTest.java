@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nunatak.simulatedruntime.Latency;
 
 final class ElectionTest {
   private final LogCluster cluster = new LogCluster(1, 5, 5);
@@ -74,6 +76,31 @@ final class ElectionTest {
 
     assertThat(leader.isLeader()).isTrue();
     assertThat(cluster.electionCauses).containsExactly(ElectionCause.STARTUP);
+  }
+
+  /**
+   * A majority exists without the candidate, so it can begin the next term while the candidate
+   * still syncs its vote.
+   */
+  @ParameterizedTest
+  @CsvSource({"5, 300, 3", "5, 600, 8", "5, 2000, 30", "3, 1000, 15"})
+  void votersWithSlowDisksElectALeader(int voterCount, long ioMillis, long timeoutSeconds) {
+    for (long seed = 0; seed < 10; seed++) {
+      LogCluster slow = new LogCluster(seed, voterCount, voterCount);
+      LogNode formerLeader = slow.awaitLeader();
+      slow.nodes.forEach(
+          node -> node.machine.setIoLatency(Latency.ofMicros(500 * ioMillis, 1000 * ioMillis)));
+      slow.simulation.getNetwork().partition(List.of(formerLeader.machine));
+      slow.simulation.runUntil(() -> !formerLeader.isLeader(), LogCluster.TIMEOUT);
+      slow.simulation.getNetwork().heal();
+
+      assertThat(
+              slow.simulation.tryRunUntil(
+                  () -> slow.nodes.stream().anyMatch(LogNode::isLeader),
+                  Duration.ofSeconds(timeoutSeconds)))
+          .as("seed %d", seed)
+          .isTrue();
+    }
   }
 
   private LogNode preferFollower(int index) {
