@@ -94,9 +94,16 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Starts stopped nodes, and waits until the cluster has settled. */
   public void startNodes(int... indexes) throws IOException, InterruptedException {
+    startNodes(Map.of(), indexes);
+  }
+
+  /** Like the other form, with {@code ownValues} in addition to the settings of the cluster. */
+  public void startNodes(Map<String, String> ownValues, int... indexes)
+      throws IOException, InterruptedException {
     List<CompletableFuture<Void>> starts = new ArrayList<>();
     for (int index : indexes) {
       Map<String, String> values = new HashMap<>(settingValues);
+      values.putAll(ownValues);
       values.replaceAll((_, value) -> value.replace(INDEX_PLACEHOLDER, Integer.toString(index)));
       values.put("data-dir", directory.resolve("node-" + index).toString());
       values.put("port", Integer.toString(basePort + index));

@@ -79,7 +79,26 @@ final class SyntheticRequests {
           "SELECT ?p (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?p",
           "SELECT (SUM(STRLEN(?l)) AS ?n) { ?a :label ?l FILTER(REGEX(?l, \"e.a\")) }");
 
+  /** Stars, chains, groupings, text filters and cycles, which run in stages. */
+  private static final List<String> LARGE_JOINS =
+      List.of(
+          "SELECT ?c ?k (COUNT(*) AS ?n) (SUM(?d) AS ?m) { ?a :link0 ?b ; :category ?k ; :decimal ?d . ?b a ?c } GROUP BY ?c ?k",
+          "SELECT ?k (COUNT(DISTINCT ?b) AS ?n) { ?a :link1 ?b ; :integer ?v ; :link2/:link3/:category ?k FILTER(?v > 300) } GROUP BY ?k",
+          "SELECT (SUM(?n * ?m) AS ?s) { { SELECT ?b ?c (COUNT(*) AS ?n) { ?a :link2 ?b ; a ?c } GROUP BY ?b ?c }"
+              + " { SELECT ?b (COUNT(*) AS ?m) { ?e :link3 ?b ; :integer ?v FILTER(?v > 300) } GROUP BY ?b } }",
+          "SELECT ?k (COUNT(*) AS ?n) { ?a :label ?l ; :category ?k FILTER(CONTAINS(?l, \"eta\") || REGEX(?l, \"^a.*a$\")) } GROUP BY ?k",
+          "SELECT ?b (SUM(?v) AS ?n) { ?a :link2 ?b ; :integer ?v . ?b :decimal ?d FILTER(?d > 300) } GROUP BY ?b ORDER BY DESC(?n) ?b LIMIT 10",
+          "SELECT ?k (COUNT(*) AS ?n) { ?a :link0/:category ?k FILTER NOT EXISTS { ?b :link1 ?a } } GROUP BY ?k",
+          "SELECT (COUNT(*) AS ?n) { ?a :link2 ?b, ?c . ?b :link2 ?c }",
+          "SELECT ?a ?l { ?a a :Class1 ; :integer ?v ; :label ?l FILTER(?v > 300) }");
+
+  static final int LARGE_JOIN_COUNT = LARGE_JOINS.size();
+
   private SyntheticRequests() {}
+
+  static String getLargeJoin(int index) {
+    return PREFIXES + LARGE_JOINS.get(index % LARGE_JOIN_COUNT);
+  }
 
   /**
    * Returns a query whose shape depends on {@code shapeIndex}, with constants from {@code random}.

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.nunatak.runtime.ThreadClass;
@@ -36,6 +37,9 @@ import org.nunatak.server.settings.SharedSettings;
 final class SyntheticWorkload {
   /** One more than there are replicas and voters, so some reads are remote and a relay exists. */
   private static final int NODE_COUNT = 4;
+
+  /** Divides all its queries into stages, so it gets no short ones. */
+  private static final int STAGE_NODE = 1;
 
   /** The compilers limit the warm-up, and the node beside it needs cores too. */
   private static final int QUERY_CLIENT_COUNT =
@@ -103,12 +107,13 @@ final class SyntheticWorkload {
         "*/*",
         SyntheticGraph.formatGraph());
     // A restarted node reads its terms from files, and the others from memory.
-    cluster.stopNode(1);
-    cluster.startNodes(1);
+    cluster.stopNode(STAGE_NODE);
+    cluster.startNodes(Map.of("distributed-queries", "always"), STAGE_NODE);
 
     List<Callable<Boolean>> clients = new ArrayList<>();
     clients.addAll(Collections.nCopies(QUERY_CLIENT_COUNT, this::sendQueries));
     clients.add(this::sendUpdates);
+    clients.add(this::sendLargeJoins);
     try (ExecutorService executor =
         Executors.newThreadPerTaskExecutor(ThreadClass.REQUEST.createDaemonFactory("warm-up-"))) {
       for (Future<Boolean> outcome : executor.invokeAll(clients)) {
@@ -125,7 +130,7 @@ final class SyntheticWorkload {
       String query =
           SyntheticRequests.generateQuery(
               queryCount.getAndIncrement() % SyntheticRequests.SHAPE_COUNT, random);
-      String url = cluster.getUrl(random.nextInt(NODE_COUNT)) + "/sparql";
+      String url = chooseUrl(random.nextInt(NODE_COUNT - 1)) + "/sparql";
       String accept =
           query.contains("CONSTRUCT") || random.nextInt(8) == 0
               ? "text/tab-separated-values, text/turtle;q=0.9"
@@ -143,6 +148,25 @@ final class SyntheticWorkload {
     return true;
   }
 
+  private String chooseUrl(int number) {
+    return cluster.getUrl((STAGE_NODE + 1 + number % (NODE_COUNT - 1)) % NODE_COUNT);
+  }
+
+  /** Short queries have the compilers to themselves for the first half of the remaining time. */
+  private boolean sendLargeJoins() throws IOException, InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(getRemainingNanos() / 2);
+    for (int index = 0;
+        getRemainingNanos() > 0 || index < SyntheticRequests.LARGE_JOIN_COUNT;
+        index++) {
+      client.sendRequest(
+          cluster.getUrl(STAGE_NODE) + "/sparql",
+          "application/sparql-query",
+          "application/sparql-results+json",
+          SyntheticRequests.getLargeJoin(index));
+    }
+    return true;
+  }
+
   private boolean sendUpdates() throws IOException, InterruptedException {
     while (isRunning()) {
       if (getRemainingNanos() / COMMIT_PERIOD.toNanos() % 2 == 1) {
@@ -151,10 +175,7 @@ final class SyntheticWorkload {
       int entity = nextEntity.getAndIncrement();
       for (String update : SyntheticRequests.generateUpdates(entity)) {
         client.sendRequest(
-            cluster.getUrl(entity % NODE_COUNT) + "/sparql",
-            "application/sparql-update",
-            "*/*",
-            update);
+            chooseUrl(entity) + "/sparql", "application/sparql-update", "*/*", update);
       }
     }
     return true;
