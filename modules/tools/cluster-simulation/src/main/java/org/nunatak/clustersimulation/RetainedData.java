@@ -1,5 +1,8 @@
 package org.nunatak.clustersimulation;
 
+import org.nunatak.storage.read.TransferChunk;
+import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.Span;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,10 +74,33 @@ final class RetainedData implements TappedTransport.ResponseListener {
               .max()
               .orElse(0);
       changesByTimestamp.values().forEach(change -> checkChange(change, disks, lastPosition));
+      disks.forEach(this::checkForeignStatements);
     } finally {
       disks.forEach(RecoveredReplica::close);
     }
     context.recorder().countEvent("checks of all disks");
+  }
+
+  /** No retraction reaches such a statement, so it would return if its range did. */
+  private void checkForeignStatements(RecoveredReplica disk) {
+    SpanSet stored = disk.replica().getClusterState().getRangeMap().getStoredSpans(disk.nodeId());
+    for (Span span : SpanSet.ALL.subtract(stored).getSpans()) {
+      if (!span.isLexicon() && !disk.hasHadInjectedDamage()) {
+        TransferChunk versions =
+            disk.read()
+                .getView()
+                .exportRemainingVersions(
+                    span.keyspace().getOrder(), span.interval(), 0, Long.MAX_VALUE, 1);
+        context
+            .recorder()
+            .check(
+                this,
+                versions.parts().isEmpty(),
+                "node %d has statements in %s, which is outside its ranges",
+                disk.nodeId(),
+                span);
+      }
+    }
   }
 
   private void checkChange(
