@@ -20,11 +20,16 @@ So the nodes now time each part of the delivery, and the harness tabulates the p
 | The leader admits 117 batches of staged terms per second, each in one task of about 2 ms | A third of its control thread's samples. A commit passes that thread four times | The search for a batch's 27,000 terms among those of recent commits, which was most of it, runs on another thread |
 | Bulk traffic fills the queues of the network | The backlog of the day's first 10 s began and ended with 340 to 460 MB/s per node, of a large join | [A window](bulk-window.md) bounds the bulk bytes in flight |
 | A publication dropped every interval of the other nodes, in case a segment reached into one. Each drop rebuilt the index and the memtable | Applying one batch took 40 to 360 ms on all storage nodes at once. We inferred the cause from the code | Only the bounds of the load's own files are candidates |
-| A reference to staged terms is a barrier for [tentative delivery](tentative-delivery.md) | About 40% of the rounds have one | None |
+| A reference to staged terms is a barrier for [tentative delivery](tentative-delivery.md) | About 40% of the rounds have one | None; see below |
 
 ## What remains
 
-Delivering those references tentatively would gain an estimated 2 ms of 31 while a load is parsed: a quarter of the commits would save a round and the minting.
-A member would store such a batch only if it has the staged terms, and `recover` would have to replay it with the digests of its shards. That was judged too much risk for the gain.
+The barriers cost little. In `CommitPathBenchmark 48 costly-packets load:120`, which charges nothing for minting, they raise the mean delivery from 6.5 to 7.8 ms.
+The members' reports overstate them, because a barrier delays the end of its batch, but not the commits before it.
+
+| Option | Gain | Verdict |
+|---|---|---|
+| Admit the references at the end of a round, so that no commit of that round follows them | 0.5 ms in that benchmark | Built and dropped: it needs a hook in Raft's leader |
+| Deliver them tentatively. A member stores one only if it has the staged terms, and ignores a later discard of those | At most the 1.3 ms, and part of the minting | Not built. `recover` must detect a shard that was copied from a later leadership, and does so by the predicted IDs. A reference has none, so it would have to carry the size of each shard |
 
 The leader still adds each batch to the filter of its generation, and checks its quorums range by range: together about 0.8 ms. The members mint a batch on the apply loop, in 1 to 4 ms, and search for terms that the leader has proved to be new.
