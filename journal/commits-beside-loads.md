@@ -22,6 +22,12 @@ So the nodes now time each part of the delivery, and the harness tabulates the p
 | A publication dropped every interval of the other nodes, in case a segment reached into one. Each drop rebuilt the index and the memtable | Applying one batch took 40 to 360 ms on all storage nodes at once. We inferred the cause from the code | Only the bounds of the load's own files are candidates |
 | A reference to staged terms is a barrier for [tentative delivery](tentative-delivery.md) | About 40% of the rounds have one | None; see below |
 
+## 200 machines
+
+With 4 cores each, 2 billion triples and no load, a commit took 35 to 39 ms, of which delivery took 16. The markers took 8, and the leader's control thread was 60% busy.
+A member reported 6% of the batches after more than 16 ms, and 37% of the commits waited that long: each needs two of three replicas in about 32 groups. Beside a load, those shares were 12% and 74%.
+Only fewer groups per commit would help. About a quarter of them hold only the shards of old terms, which the leader could skip if it knew each shard's durable size.
+
 ## What remains
 
 The barriers cost little. In `CommitPathBenchmark 48 costly-packets load:120`, which charges nothing for minting, they raise the mean delivery from 6.5 to 7.8 ms.

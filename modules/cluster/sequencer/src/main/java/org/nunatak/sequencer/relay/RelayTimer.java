@@ -1,5 +1,6 @@
 package org.nunatak.sequencer.relay;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,10 +14,15 @@ final class RelayTimer {
   /** About a second of rounds. */
   private static final int BATCH_LIMIT = 256;
 
+  /** Each heartbeat causes a report, so a member that is silent for longer has used another source. */
+  private static final Duration ABSENCE_LIMIT = Duration.ofMillis(300);
+
+  private record Progress(long position, long reportNanos) {}
+
   private final EventLoop loop;
   private final CommitTimer timer;
   private final NavigableMap<Long, Long> arrivalNanosByPosition = new TreeMap<>();
-  private final Map<Long, Long> positionsByMember = new HashMap<>();
+  private final Map<Long, Progress> progressByMember = new HashMap<>();
 
   RelayTimer(EventLoop loop, CommitTimer timer) {
     this.loop = loop;
@@ -30,18 +36,19 @@ final class RelayTimer {
     }
     if (arrivalNanosByPosition.size() > BATCH_LIMIT) {
       long oldestPosition = arrivalNanosByPosition.pollFirstEntry().getKey();
-      positionsByMember.values().removeIf(reported -> reported < oldestPosition);
+      progressByMember.values().removeIf(progress -> progress.position() < oldestPosition);
     }
   }
 
   void recordReport(ProgressReport report) {
     long position = Math.max(report.durablePosition(), report.tentativePosition());
-    Long previousPosition = positionsByMember.putIfAbsent(report.nodeId(), position);
-    if (previousPosition != null && previousPosition < position) {
-      positionsByMember.put(report.nodeId(), position);
-      long nowNanos = loop.getNanoTime();
+    long nowNanos = loop.getNanoTime();
+    Progress previous = progressByMember.put(report.nodeId(), new Progress(position, nowNanos));
+    if (previous != null
+        && previous.position() < position
+        && nowNanos - previous.reportNanos() < ABSENCE_LIMIT.toNanos()) {
       for (long nanos :
-          arrivalNanosByPosition.subMap(previousPosition, false, position, true).values()) {
+          arrivalNanosByPosition.subMap(previous.position(), false, position, true).values()) {
         timer.recordPhase(CommitTimer.Phase.MEMBER_REPORT, nowNanos - nanos);
       }
     }
