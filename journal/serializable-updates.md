@@ -109,6 +109,7 @@ Stages do not report their lookups. An update with such a pattern therefore runs
 
 Beside 2,000 commits/s, on six processes with 34 million statements and a load average near 100, a million entities took 8.8 and 4.7 s. The others' p99 rose from 29 to 129 ms and from 62 to 148, with one hold of about 200 ms.
 The search for collisions then still queued behind compactions. When those entities were the whole store, the plan scanned it, and the third evaluation held all writers for 2 to 9 s.
+Disabling the switch from lookups to a hash join in such updates did not help, since the planner itself chooses the scan. It would need to know that it plans an update, and so would the plan cache.
 
 A first run with 100,000, on cold processes, had a p99 of 932 ms. What remains: a real conflict still reserves the wide pattern, and a plan that scans the store, as with stale statistics, reads everything.
 

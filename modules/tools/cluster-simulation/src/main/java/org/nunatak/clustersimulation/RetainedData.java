@@ -1,19 +1,19 @@
 package org.nunatak.clustersimulation;
 
-import org.nunatak.storage.read.TransferChunk;
-import org.nunatak.protocol.SpanSet;
-import org.nunatak.protocol.Span;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.Span;
+import org.nunatak.protocol.SpanSet;
 import org.nunatak.protocol.Submission;
 import org.nunatak.runtime.DamagedReplicaException;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
 import org.nunatak.storage.read.StoreView;
+import org.nunatak.storage.read.TransferChunk;
 import org.nunatak.term.TermIds;
 
 /**

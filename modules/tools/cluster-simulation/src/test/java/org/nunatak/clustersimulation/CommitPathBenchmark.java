@@ -31,11 +31,11 @@ import org.nunatak.simulatedruntime.Simulation;
  * {@code busy-storage} halves the speed of all nodes that store ranges, as a working day does.
  * {@code stragglers} delays 15% of all packets by up to 12 ms. {@code slow-relays} slows three
  * relays down, {@code crash-zone} stops the leader's zone, {@code restart-zone} starts it again,
- * {@code run:N} commits for N seconds, {@code load:N} stages N batches of terms per second, {@code old-terms:N} makes N of the 12 terms of a commit old
- * ones that it retracts, and {@code costly-packets} charges 55 us per packet and 8 ns per byte.
- * {@code stalls:N} pauses the nodes that store ranges for N% of the time, dedicated ones for a
- * third of that, and a tenth of either kind for twice as long, as their hosts and their other work
- * do.
+ * {@code run:N} commits for N seconds, {@code load:N} stages N batches of terms per second, {@code
+ * old-terms:N} makes N of the 12 terms of a commit old ones that it retracts, and {@code
+ * costly-packets} charges 55 us per packet and 8 ns per byte. {@code stalls:N} pauses the nodes
+ * that store ranges for N% of the time, dedicated ones for a third of that, and a tenth of either
+ * kind for twice as long, as their hosts and their other work do.
  */
 final class CommitPathBenchmark {
   /** A commit of the working day, whose terms are on 8 of 14 replica groups. */

@@ -14,7 +14,9 @@ final class RelayTimer {
   /** About a second of rounds. */
   private static final int BATCH_LIMIT = 256;
 
-  /** Each heartbeat causes a report, so a member that is silent for longer has used another source. */
+  /**
+   * Each heartbeat causes a report, so a member that is silent for longer has used another source.
+   */
   private static final Duration ABSENCE_LIMIT = Duration.ofMillis(300);
 
   private record Progress(long position, long reportNanos) {}
