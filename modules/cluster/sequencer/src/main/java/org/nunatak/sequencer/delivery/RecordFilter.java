@@ -2,6 +2,7 @@ package org.nunatak.sequencer.delivery;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.nunatak.protocol.Range;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.Span;
 import org.nunatak.protocol.SpanSet;
+import org.nunatak.protocol.TermShards;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.sequencer.committed.IndexedRecord;
 import org.nunatak.storage.key.IndexOrder;
@@ -54,6 +56,8 @@ final class RecordFilter {
       case LogRecord.Commit commit when !spans.isComplete() -> filterCommit(commit, indexed);
       case LogRecord.Intern intern when !spans.containsAll(Keyspace.LEXICON) ->
           filterTerms(intern, indexed.getTermShards());
+      case LogRecord.SkipStagedTerms skip when !spans.containsAll(Keyspace.LEXICON) ->
+          filterSkippedTerms(skip);
       case LogRecord.InternStaged intern ->
           intern.spans().stream().flatMapToInt(Span::getShards).anyMatch(spans::containsShard)
               ? intern
@@ -140,6 +144,16 @@ final class RecordFilter {
       }
     }
     return stored.toLongArray();
+  }
+
+  private @Nullable LogRecord filterSkippedTerms(LogRecord.SkipStagedTerms skip) {
+    long[] fingerprints =
+        Arrays.stream(skip.fingerprints())
+            .filter(fingerprint -> spans.containsShard(TermShards.getFingerprintShard(fingerprint)))
+            .toArray();
+    return fingerprints.length == 0
+        ? null
+        : new LogRecord.SkipStagedTerms(skip.batchId(), fingerprints);
   }
 
   private @Nullable LogRecord filterTerms(LogRecord.Intern intern, int[] shards) {

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import org.nunatak.protocol.TransactionId;
 import org.nunatak.sequencer.committed.IndexedRecord;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
+import org.nunatak.term.TermIds;
 
 final class RecordFilterTest {
   private static final int ID_LIMIT = 12;
@@ -52,6 +54,25 @@ final class RecordFilterTest {
             .isEqualTo(selectStoredQuads(retractions, spans));
       }
     }
+  }
+
+  @Test
+  void selectsTheSkippedTermsOfTheStoredShards() {
+    RandomGenerator random = new SplittableRandom(3);
+    Span shards = Span.of(Keyspace.LEXICON, Span.getShardKey(4), Span.getShardKey(6));
+    RecordFilter filter = new RecordFilter(SpanSet.of(List.of(shards)));
+    TransactionId id = TransactionId.createRandom(random);
+    LongFunction<LogRecord> filterSkip =
+        fingerprint ->
+            filter.filterRecord(
+                new IndexedRecord(
+                    new LogRecord.SkipStagedTerms(id, new long[] {3, fingerprint, 6}),
+                    drawRangeMap(random)));
+    assertThat(filterSkip.apply(7)).isNull();
+    long storedFingerprint = 5 - 9L * TermIds.SHARD_COUNT;
+    assertThat(filterSkip.apply(storedFingerprint))
+        .usingRecursiveComparison()
+        .isEqualTo(new LogRecord.SkipStagedTerms(id, new long[] {storedFingerprint}));
   }
 
   @Test
