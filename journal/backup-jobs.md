@@ -82,9 +82,33 @@ Two runs of four processes under several hundred commits/s checked the archive:
 A restore to a timestamp, whose own node was killed, had the source's export both times. After all nodes were killed, the second run's `--to latest` lacked exactly the commits of the last 1.8 s.
 The first run could not show that, because its load had replaced the graph in which the clients recorded their commits.
 
+## Using the whole cluster
+
+At 12 billion triples, `check` kept 54 of 384 cores busy: each node scanned on a quarter of its cores, and the endpoint had two reads per node in flight, each of which waited for three replicas.
+
+| Change | Reason, and the alternative |
+|---|---|
+| A check has two ranges per core in flight, and is paced as background work | The replicas of a range still advance together, which keeps the handling of moves and splits. With enough ranges, a slow node delays only its own |
+| Its IDs are grouped by shard once | Each node's request filtered all IDs again. Comparing them with the shards' lengths would need no lookup, but would miss an ID of the wrong kind |
+| A check waits for a slow node | Only that node can verify its replicas. The progress names it |
+| Once at most an eighth of the nodes is busy, their overdue tasks get a second attempt | Durations alone would repeat all tasks of the lexicon, which are the longest. Those now start first |
+| A restore stages its runs through the [loader's shuffle](load-shuffle.md) | Before, each replica merged the runs of all nodes again, in space that 12 billion triples do not have |
+
+One run each with 40 million triples, on six nodes of an overloaded machine. The slow node is stopped for 180 of every 200 ms.
+
+| Seconds; CPU s of all nodes | Before | After | With a slow node |
+|---|---|---|---|
+| `check`, second run | 13.4; 49 | 5.4; 41 | 22 |
+| Shared backup | 3.6; 23 | 3.4; 24 | 5.6, and 5.9 without it at the same load |
+| Shared restore | 36.8; 350 | 32.2; 277 | 113, and 41 without it |
+
+Two thirds of a check's CPU time verify terms. A restore whose node was killed during the shuffle began its sorting again after 25 s, and had all statements.
+`JobFaultTest` finds a shuffle that omits one node's runs.
+
 ## Limits
 
-- Above 20 million triples, only [most of one backup](stand-in-runs.md#second-attempt) has run. Nothing has run on NFS or on Amazon S3.
+- Above 40 million triples, only [most of one backup](stand-in-runs.md#second-attempt) has run. Nothing has run on NFS or on Amazon S3.
 - One node combines small commits during a replay. A day of 2,000 commits/s has not been timed.
 - A node that fails during a restore costs the sorting of all nodes for that commit, since its rows were on its own disk.
-- A restore mints terms through the leader, as a load does. At 12 billion triples that probably bounds it.
+- A restore mints each shard in order, 4,096 terms at a time, before it sorts a row. At 12 billion triples that is about 2,200 rounds, and a slow replica delays them.
+- A restore from a local directory runs on one node.

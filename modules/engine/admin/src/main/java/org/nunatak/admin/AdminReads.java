@@ -27,6 +27,7 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
+import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.Key;
 
 /**
@@ -37,16 +38,27 @@ public final class AdminReads implements AutoCloseable {
   public static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
   static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** The scans that may read terms at once. Each may hold a term of 1/32 of the heap twice. */
+  static final int TERM_SCAN_COUNT = Math.min(CORE_COUNT, 8);
+
+  /** A scan of a check holds several copies of a million IDs, which take a quarter of this. */
+  private static final long HEAP_BYTES_PER_CHECK_THREAD = 128 << 20;
+
   private static final int MAX_PARALLELISM = 16;
 
   private final Gateway gateway;
-  private final ExecutorService scanExecutor = createExecutor("admin-scan-", CORE_COUNT);
+  private final ExecutorService scanExecutor = createExecutor("admin-scan-", TERM_SCAN_COUNT);
 
   /** A check fills its queue, and some of its scans wait for lookups. */
-  private final ExecutorService checkExecutor = createExecutor("admin-check-", 2 * CORE_COUNT);
+  private final ExecutorService checkExecutor =
+      createExecutor(
+          "admin-check-",
+          Math.clamp(
+              NodeMemory.getProcessHeapBytes() / HEAP_BYTES_PER_CHECK_THREAD, 2, 2 * CORE_COUNT));
 
   /** Separate from the scans, which wait for lookups. */
-  private final ExecutorService lookupExecutor = createExecutor("admin-lookup-", CORE_COUNT);
+  private final ExecutorService lookupExecutor = createExecutor("admin-lookup-", TERM_SCAN_COUNT);
 
   AdminReads(Gateway gateway) {
     this.gateway = gateway;

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.nunatak.gateway.read.RangeReader;
 import org.nunatak.lexicon.Lexicon;
@@ -58,6 +59,7 @@ final class TermCheck {
 
   private final RangeReader.Operation<long[], IdSamples> resolveRead;
   private final WorkAccount account;
+  private final Semaphore scanPermits = new Semaphore(AdminReads.TERM_SCAN_COUNT, /* fair= */ true);
 
   TermCheck(AdminReads reads, WorkAccount account) {
     this.account = account;
@@ -111,12 +113,19 @@ final class TermCheck {
     Digest digest = Digest.EMPTY;
     List<Long> ambiguousIds = new ArrayList<>();
     long index = request.firstIndex();
-    for (int batch = 0; batch <= request.extraBatchCount() && index < request.endIndex(); batch++) {
-      TermBatch terms =
-          TermReader.readTerms(
-              read.getLexicon(), shard, index, request.endIndex(), BATCH_BYTE_LIMIT);
-      digest = digest.add(digestBatch(read.getLexicon(), terms, shard, index, ambiguousIds));
-      index += terms.getCount();
+    scanPermits.acquireUninterruptibly();
+    try {
+      for (int batch = 0;
+          batch <= request.extraBatchCount() && index < request.endIndex();
+          batch++) {
+        TermBatch terms =
+            TermReader.readTerms(
+                read.getLexicon(), shard, index, request.endIndex(), BATCH_BYTE_LIMIT);
+        digest = digest.add(digestBatch(read.getLexicon(), terms, shard, index, ambiguousIds));
+        index += terms.getCount();
+      }
+    } finally {
+      scanPermits.release();
     }
     account.acquireNanos(digest.count() * NANOS_PER_TERM);
     return new Result(digest, ambiguousIds);
