@@ -51,10 +51,44 @@ Reading found no fault in validation by key, the filter and the prediction of ID
 - The rolling upgrade discarded its history if the clients ended before the last restart. It now prints the verdict before it fails.
 - **Small clusters hardly deliver tentatively.** Five nodes are voters, the commit markers need two others, and with 7 nodes those are the relays and have no members. Use 9 nodes or more.
 
+## Second series
+
+Another reader, on a machine with a load average of 50 to 300. The options were as above, with ranges of 64 or 128 KiB.
+
+| Commit | Nodes | Workload and faults | Requests; commits | Faults of nodes; of messages | Violations |
+|---|---|---|---|---|---|
+| 0d822836 | 9 | 60 clients; wiped, rolled back and corrupted disks, and a power loss of all | 168,067; 76,164 | 13; 0 | 0 |
+| 0d822836 | 5 | The defaults, with jobs and restores | 16,485; 5,587 | 14; 100 | 0 |
+| About c6fef934 | 21 | Replacements, roles and undo; dedicated voters | 46,209; 17,885 | 23; 160 | 0 |
+| c58eb0a4 | 9 | Forced stages, on a starved machine | 7,106; 141 | 4; 91 | 2 wrong commit times; 6 by an outdated check of dry runs |
+| 4aab74af | 9 | Forced stages, and changes of the members | 15,110; 5,133 | 12; 210 | 0 |
+| 23a14cd8 | 9 | Held loads and the archive, on a starved machine | 24,934; 3,574 | 3; 0 | 0 |
+| 23a14cd8 | 9 | Refused connections | 11,872; 4,593 | 12; 0 | 0 |
+
+**No run had a loss, a wrong read or a second ID.** They led to four [fixes](bugs/0.5.0.md): commit times that stood still, elections without end on slow disks, a cancelled job that was listed as running, and a crash of the loader.
+Two of those were no violations, and showed only in the logs and the responses, so read both. Starvation found what the injected faults had not.
+
+The rolling upgrade from 0.5.0 to 0d822836 passed on 9 nodes with read copies: 348,545 reads and 129,835 commits, and 40 replacements by the `load` commands of both releases in mixed, rolled back and finalized clusters.
+
+On 4aab74af, 85 of 87 earlier scenarios on commits, loads, reads and stages passed. The other two could not inject their triggers: one waits for a replica's merge of a joined load, which the shuffle has replaced, and one looks for the holder of a profile. 24 new simulation seeds passed.
+
+The proxy had a list of 60 methods, and over half of those in use were not in it. It now takes them from the nodes' metrics. The checker also compares a 403 with the other outcomes of its key.
+
+## Tests that the redesigns had changed
+
+| Test | Verdict |
+|---|---|
+| `DivergedCoordinatorTest` | Weaker: the coordinator could learn the point from its own task. It now refuses that task, and a planted fault fails it |
+| `ProbeTargetsTest` | Weaker: a slower voter, and no overdue probe. Both are restored |
+| `admin_checks.py` | Right, but wider than needed. A retry now dates only from attempts that may have left an outcome |
+| `CommittedTermsTest`, `TargetSelectorTest` | Weaker, because the product was. The backfill has since restored the first; the second went with the profiles |
+| `StageSimulationTest` | With one piece per node, two slow nodes cost 250 ms instead of 185, since a late piece is repeated whole. With four pieces the old bound holds |
+| `HotKeyTest` | Its bound of 4 submissions per update is the worst case of the protocol; 3.5 occur |
+| `ReplicaRepairTest`, `DerivedSpaceTest`, `DelegatedStagesTest` | As strict as before |
+| None for the keys of a merged lookup, and none that failed without a chain's terms | `MergedLookupTest` fails if one key is omitted, or the span is recorded. `ChainDictionaryTest` has no cache to hide behind |
+
 ## What remains
 
-Repeat the histories on a quiet machine, at rates that fill rounds and chains and that relay commits (`leader.submitRelayed` never ran), with dedicated relays, and with late messages on 21 nodes.
-Disk faults (`wipe`, `rollback`, `corrupt`) beside tentative entries, and an upgrade with read copies, were not run on real processes.
-
-All runs preceded the split block filter (f23e3c3e), which was only read. The rolling upgrade passed at a commit that had broken the `load` command of 0.5.0 against new nodes, as its author then found and fixed (ddc16f17).
-The script runs that command only before the first restart, and should also run it in the mixed and the finalized cluster.
+- `leader.submitRelayed` has never run in a recorded history, since Python clients reach about 300 commits/s. Nor have dedicated relays, which need 42 nodes.
+- The proxy is one Python thread. With 21 nodes or a starved machine, it causes outages itself.
+- Late responses: the proxy delays and repeats only requests.
