@@ -76,6 +76,29 @@ class CyclicJoinTest {
     assertThat(coordinator.getFailedAttemptCount()).isZero();
   }
 
+  /** The further variables vary the forced methods, of which one is a lookup on the owners. */
+  @Test
+  void closingLookupsOnTheOwnersKeepTheirMatches() {
+    int lookupCount = 0;
+    for (String closing : List.of("?b :link ?a", "?b :other ?a", "GRAPH ?g { ?b :link ?a }")) {
+      for (String projection :
+          List.of("*", "?a", "?b", "?x ?a ?b", "?x ?y ?b ?a", "(COUNT(*) AS ?n)")) {
+        String text = "SELECT %s { ?a :other ?b . %s }".formatted(projection, closing);
+        coordinator.setMode(DistributionMode.NEVER);
+        var expected = HashMultiset.create(cluster.selectRows(text, QueryDataset.STORED));
+        coordinator.setMode(DistributionMode.ALWAYS);
+        var actual = HashMultiset.create(cluster.selectRows(text, QueryDataset.STORED));
+
+        assertThat(actual.equals(expected)).as(text).isTrue();
+        lookupCount +=
+            Pattern.compile("SPO owner.*\\n *Lookup").matcher(cluster.analyzeQuery(text)).find()
+                ? 1
+                : 0;
+      }
+    }
+    assertThat(lookupCount).isPositive();
+  }
+
   /** Each pair of these patterns has {@code HUB_DEGREE} squared paths. */
   @Test
   void theWorkOfACycleWithHubsFollowsItsOutput() {

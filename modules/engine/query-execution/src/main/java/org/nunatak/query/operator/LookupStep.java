@@ -49,6 +49,7 @@ public final class LookupStep extends Step {
   private static final int MAX_RUN_MORSEL_FACTOR = 1024;
 
   private static final int MIN_REPEATED_MATCH_FACTOR = 16;
+  private static final int EDGE_MASK = 1 << Pattern.Quad.SUBJECT | 1 << Pattern.Quad.OBJECT;
   private static final int DENSE_BIT = 1 << IndexOrder.COLUMN_COUNT;
 
   /** Smaller batches do not count toward the switch, so that they touch no shared counter. */
@@ -259,6 +260,7 @@ public final class LookupStep extends Step {
 
     private @Nullable AtomicLong seekCount;
     private @Nullable Operator hashJoin;
+    private @Nullable EdgeFilter edgeFilter;
 
     LookupOperator(PipelineDriver driver, Operator next) {
       this.driver = driver;
@@ -350,6 +352,27 @@ public final class LookupStep extends Step {
           return pushKeys(batch, keyedScan.getSlot(), keys, keyInput);
         }
       }
+      Batch candidates = isOnOwner && boundMask == EDGE_MASK ? filterEdges(batch) : batch;
+      return candidates.getRowCount() == 0 || joinRows(boundMask, candidates);
+    }
+
+    private Batch filterEdges(Batch batch) {
+      int[] operands = quad.operands();
+      if (!Operands.isConstant(operands[Pattern.Quad.PREDICATE])) {
+        return batch;
+      }
+      if (edgeFilter == null) {
+        edgeFilter =
+            new EdgeFilter(
+                driver.getBindings().source(),
+                operands[Pattern.Quad.SUBJECT],
+                driver.getBindings().getConstant(operands[Pattern.Quad.PREDICATE]),
+                operands[Pattern.Quad.OBJECT]);
+      }
+      return edgeFilter.filterRows(batch, driver.getWorker());
+    }
+
+    private boolean joinRows(int boundMask, Batch batch) {
       boolean isDense =
           batch.getRowCount() >= DENSE_ROW_COUNT && driver.getBindings().source().isLocal();
       int variantKey = boundMask | (isDense ? DENSE_BIT : 0);
