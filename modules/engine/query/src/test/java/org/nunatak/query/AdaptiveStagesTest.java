@@ -114,6 +114,23 @@ class AdaptiveStagesTest {
     }
   }
 
+  /**
+   * The pairs of links to one item exceed what a task sorts at once. The variables vary the forced
+   * methods.
+   */
+  @Test
+  void lookupsOfMoreRowsThanATaskHoldsKeepTheRows() {
+    try (EngineCluster cluster = startCluster(5, 512 << 10)) {
+      for (String keys : List.of("?v", "?x ?v", "?x ?y ?v", "?x ?y ?z ?v", "?a ?v", "?v ?a")) {
+        compareRows(
+            cluster,
+            "SELECT %s (SUM(STRLEN(STR(?b))) AS ?n) { ?b :link ?a . ?c :link ?a OPTIONAL { ?c :size ?v FILTER(?b != ?c) } } GROUP BY %1$s"
+                .formatted(keys),
+            DistributionMode.ALWAYS);
+      }
+    }
+  }
+
   @Test
   void replannedStagesKeepTheRows() {
     try (EngineCluster cluster = startCluster(5)) {
@@ -151,7 +168,11 @@ class AdaptiveStagesTest {
   }
 
   private EngineCluster startCluster(int nodeCount) {
-    EngineCluster cluster = new EngineCluster(directory, nodeCount, 64 << 20, 1L << 30);
+    return startCluster(nodeCount, 64 << 20);
+  }
+
+  private EngineCluster startCluster(int nodeCount, long heapByteLimit) {
+    EngineCluster cluster = new EngineCluster(directory, nodeCount, heapByteLimit, 1L << 30);
     List<Quad> quads = new ArrayList<>();
     for (int index = 0; index < SUBJECT_COUNT; index++) {
       Node subject = SocialGraph.createIri("item" + index);
