@@ -109,6 +109,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [One table of costs](cost-model.md)
 - [The fixed cost of a query](speculative-queries.md)
 - [The fetch tree: lookups that travel ahead of the plan](fetch-tree.md)
+- [The rounds and calls of a short query, by cause, and their limits](read-rounds.md)
 - [One read path: the deletion of profiles](one-read-path.md)
 - [Validating a query by its keys, so that its snapshot costs no round](validation-by-key.md)
 - [The CPU time of a short query](query-cpu-time.md)

@@ -28,7 +28,7 @@ each waited for statistics. A profile of one node, with every shape new, had 675
 | Rounds for constants, likewise | 0.59 | 0.31; later 0.37 in both, for minted IRIs |
 | Rounds for estimates of `<iri> ?p ?o` with inference over the Relation Ontology, repeated | 209 | 1 or 2, with 55 to 95 calls |
 
-That query still reads in 77 rounds, one branch of its union after another.
+That query read in 79 rounds, one branch of its union after another. It takes 15 since the fetch of all predicates of a term is cached, and also serves the lookups of single predicates.
 
 On one node with 8 cores and 3 million triples, with 16 clients, in three alternating runs on a quiet machine, CPU time per query:
 
@@ -39,3 +39,8 @@ On one node with 8 cores and 3 million triples, with 16 clients, in three altern
 
 **The target of 400 us is missed.** These join trees cost 230 us when known, against 160 for the queries that the target came from, so a new shape adds 445 us where it added 720. The changes were not timed singly.
 Planning is now the largest part, then Jena's parser and the translation. A parser and a greedy planner of our own for plain join trees would halve it, for a second grammar.
+
+A later round removed three small costs: the keys of row counts, the search for missed markers, and a regular expression for escapes. On a busy machine, a new shape then took 975 us against 274, and 1,025 against 264 before; that is within the noise.
+The profile is flat: planning 22% (of that, the join order 16), parsing 16%, translation 9% and the collector 5%. No single change would reach the target.
+
+On three nodes with 0.5.0's fixed shapes, numbering the variables takes 2% of a query's CPU time and recording its keys 2.5%, in a profile of 2,300 samples. A lookup of the unchanged text first would save the former.

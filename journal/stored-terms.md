@@ -55,7 +55,9 @@ The cache gave every row its terms eventually. `TermBackfill` restores that for 
 - **Free space** must be 1.5 times the SPO order, so that the backfill does not undo what a load has dropped for lack of space.
 - Single terms that are missing from a segment with a section are not found again.
 
-`CommittedTermsTest` upgrades a simulated cluster with restarts, and compares all attached terms with the model. The backfill has not been measured on real machines.
+`CommittedTermsTest` upgrades a simulated cluster with restarts, and compares all attached terms with the model.
+With real processes, a node with 3 million triples and no stored terms grew to four nodes with one replica. In five runs of 15 s after that, replies had 20%, 44%, 69%, 70% and 72% of the terms that they looked for.
+At full size, where loads store the terms, they have 69%. The backfill has not run on separate machines.
 
 ## Next
 
