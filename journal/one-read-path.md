@@ -25,5 +25,5 @@ Profiles, their planner, the routing to them and the copies of single columns an
 
 - [Whole copies](../docs/read-copies.md) remain where the graph fits. Each node now estimates the graph's size by itself, and fills nothing unless all of it fits.
 - `QueryForwarder` remains for nodes without ranges. It retries, but no longer hedges. Its methods have new names, since their messages changed.
-- A cluster with nodes of 0.5.0 has no read copies until its upgrade is finalized. Four such nodes gave no wrong answer; one run at a load average of 330 had 43 failed requests of unknown cause, and two later ones none.
+- Two nodes of 0.5.0 and two of this version filled no copies until all were upgraded. They gave no wrong answer; one run at a load average of 330 had 43 failed requests of unknown cause, and two later ones none.
 - The tests of the deleted classes went with them. `WholeCopyTest` keeps the cases of `ColumnCopyTest` that apply to whole copies.

@@ -34,7 +34,7 @@ The same cluster, with the width up to which [replicas forward](fetch-tree.md#wi
 | Everybody | **2.16** | **1.93** | 8.2 | 7.5 |
 
 **With these shapes and this placement, 1.6 rounds and 4 calls are out of reach, even singly.** Without any decoding, their depth takes 1.9 rounds, and their keys take over 5 calls when fully merged.
-The build is within 0.1 rounds of the one extreme and 0.5 calls of the other. Calls follow the number of replica groups: 4.2 with 7 groups, and 10.8 to 12.2 on 200 machines.
+The build is within 0.1 rounds of the one extreme and 0.5 calls of the other. Calls follow the number of replica groups: 4.2 on 21 nodes with three replicas, and 10.8 to 12.2 on 200.
 
 ## What remains
 
