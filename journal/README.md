@@ -34,6 +34,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Commit throughput and tail latency](commit-throughput.md)
 - [Times and users of commits](commit-history.md)
 - [History from the archive](archived-history.md)
+- [A standby cluster](standby.md)
 - [A clock for commit times](commit-times.md)
 - [The cost of filtering the log for many nodes](log-delivery.md)
 - [Relays](relays.md)

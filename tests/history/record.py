@@ -43,6 +43,7 @@ class Settings:
     late_methods: list[str]
     s3_fault_probability: float | None = None
     restore_faults: list[str] = field(default_factory=list)
+    standby_faults: list[str] = field(default_factory=list)
 
     def get_location(self, name: str = "") -> str:
         """Returns the location at which the nodes access get_storage_path(name)."""

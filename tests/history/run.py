@@ -32,6 +32,7 @@ from http_client import HttpClient
 from large_joins import check_large_joins
 from preconditions import require_condition, run_command, wait_until
 from record import Dump, FeedPage, Job, Record, Settings, Write
+from standby import Standby
 from workload import run_clients
 
 DEFAULT_FEATURES = (
@@ -81,15 +82,16 @@ def parse_arguments() -> argparse.Namespace:
         ("--late-methods", split_list, "", "whose messages get those faults; else all in use"),
         ("--s3-fault-probability", float, None, "per request; stores the jobs on an S3 server"),
         ("--restore-faults", split_list, "", "of the 3 or 4 nodes that restore the archive"),
+        ("--standby-faults", split_list, "", "adds a standby of 3 nodes, which is promoted last"),
         ("--work-directory", Path, None, argparse.SUPPRESS),
     ]
     for name, parse_value, default, description in options:
         parser.add_argument(name, type=parse_value, default=default, help=description)
     parser.add_argument("--large-joins", action="store_true", help="runs large_joins.py instead")
     arguments = parser.parse_args()
-    for kind in [*arguments.faults, *arguments.restore_faults]:
+    for kind in [*arguments.faults, *arguments.restore_faults, *arguments.standby_faults]:
         if kind.removeprefix("long-") not in list_fault_kinds():
-            parser.error(f"--faults or --restore-faults has the unknown kind {kind}")
+            parser.error(f"a list of faults has the unknown kind {kind}")
     return arguments
 
 
@@ -248,7 +250,7 @@ def collect_job_outputs(cluster: Cluster, record: Record) -> None:
                 record.dumps.append(Dump(job.location, result["timestamp"], text, SMALL_GRAPH))
 
 
-def restore_archive(cluster: Cluster, record: Record) -> None:
+def restore_archive(cluster: Cluster, record: Record, standby: Standby | None) -> None:
     """Restores a random commit and the last one, each into a new cluster."""
     timestamps = [
         attempt.timestamp
@@ -268,6 +270,8 @@ def restore_archive(cluster: Cluster, record: Record) -> None:
     if (job := run_job(cluster.http, "verify", location))["status"] != "succeeded":
         record.violations.append(f"the verification of the archive failed: {job}")
     timestamps_by_name = fetch_timestamps_by_name(cluster.http)
+    if standby:
+        standby.promote_cluster(max(timestamps))
     for timestamp in random.choice(timestamps), max(timestamps):
         restore_point(cluster, record, location, timestamp, timestamps_by_name)
 
@@ -333,6 +337,9 @@ def record_history(cluster: Cluster, record: Record) -> None:
     for follower in followers:
         follower.start()
     record.setup_timestamp = prepare_data(cluster)
+    standby = Standby(cluster, record) if cluster.settings.standby_faults else None
+    if standby:
+        standby.start_following()
     run_workload(cluster, record)
     save_metrics(cluster)
     stop_event.set()
@@ -341,7 +348,7 @@ def record_history(cluster: Cluster, record: Record) -> None:
     collect_snapshots(cluster, record)
     if "jobs" in cluster.settings.features:
         collect_job_outputs(cluster, record)
-        restore_archive(cluster, record)
+        restore_archive(cluster, record, standby)
 
 
 def run_in_namespaces(arguments: argparse.Namespace) -> int:

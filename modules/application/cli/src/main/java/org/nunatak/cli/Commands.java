@@ -43,6 +43,7 @@ final class Commands {
     commands.put("backup", BackupCommand.class);
     commands.put("restore", RestoreCommand.class);
     commands.put("archive", ArchiveCommand.class);
+    commands.put("standby", StandbyCommand.class);
     commands.put("jobs", JobsCommand.class);
     commands.put("revert", RevertCommand.class);
     commands.put("undo", UndoCommand.class);

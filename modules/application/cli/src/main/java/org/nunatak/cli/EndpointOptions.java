@@ -43,7 +43,16 @@ final class EndpointOptions {
   private @Nullable Duration stallTimeout;
 
   NodeClient createClient() throws IOException {
-    NodeClient client = NodeClient.create(endpoint, findToken(), caFile);
+    return createClient(endpoint, null);
+  }
+
+  /** Returns a client of another cluster, by default with the same token. */
+  NodeClient createClient(String url, @Nullable Path otherTokenFile) throws IOException {
+    NodeClient client =
+        NodeClient.create(
+            url,
+            otherTokenFile == null ? findToken() : AccessToken.readFile(otherTokenFile),
+            caFile);
     return stallTimeout == null ? client : client.withStallTimeout(stallTimeout);
   }
 

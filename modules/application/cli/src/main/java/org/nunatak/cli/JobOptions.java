@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.admin.job.JobReport;
 import org.nunatak.admin.job.JobResult;
@@ -67,7 +68,8 @@ final class JobOptions {
     awaitJob(client, jobId, /* printsResult= */ true);
   }
 
-  private static @Nullable JobResult awaitJob(NodeClient client, long jobId, boolean printsResult) {
+  /** Waits until {@code isReady} holds or the job has ended, and throws if it has failed. */
+  static JobReport awaitProgress(NodeClient client, long jobId, Predicate<JobReport> isReady) {
     CommandOutcome.setSignalHandler(() ->
         new CommandOutcome.Statement(
             "Job %1$d is not cancelled. See 'nunatak jobs --wait %1$d' or '--cancel %1$d'."
@@ -76,7 +78,7 @@ final class JobOptions {
     JobReport job = fetchJob(client, jobId);
     try (ProgressLine progress = new ProgressLine()) {
       for (String problem = "";
-          job.status().equals("running") && job.archivedTimestamp() == null;
+          job.status().equals("running") && !isReady.test(job);
           job = fetchJob(client, jobId)) {
         if (!job.problem().isEmpty() && !job.problem().equals(problem)) {
           problem = job.problem();
@@ -87,19 +89,23 @@ final class JobOptions {
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       }
     }
-    JobResult result = job.result();
-    if (result != null) {
-      if (printsResult) {
-        System.out.println(describeResult(job.kind(), result));
-      }
-    } else if (job.status().equals("running")) {
-      System.out.println(
-          "Archiving to " + job.location() + " from snapshot " + job.archivedTimestamp());
-    } else {
+    if (job.result() == null && !job.status().equals("running")) {
       throw new CommandException(
           job.problem().isEmpty()
               ? "job %d was cancelled".formatted(jobId)
               : "job %d failed: %s".formatted(jobId, job.problem()));
+    }
+    return job;
+  }
+
+  private static @Nullable JobResult awaitJob(NodeClient client, long jobId, boolean printsResult) {
+    JobReport job = awaitProgress(client, jobId, report -> report.archivedTimestamp() != null);
+    JobResult result = job.result();
+    if (result == null) {
+      System.out.println(
+          "Archiving to " + job.location() + " from snapshot " + job.archivedTimestamp());
+    } else if (printsResult) {
+      System.out.println(describeResult(job.kind(), result));
     }
     return result;
   }
@@ -110,6 +116,7 @@ final class JobOptions {
           case "backup" -> "Backup %1$d: snapshot %2$d, %4$s";
           case "verify" -> "Verified the backups up to %1$d";
           case "export" -> "Exported %3$,d statements, %4$s, of snapshot %2$d";
+          case "standby" -> "Promoted with snapshot %2$d of the primary";
           case "load" ->
               result.heldLoadId() != 0
                   ? "Held %3$,d statements as load %5$d"

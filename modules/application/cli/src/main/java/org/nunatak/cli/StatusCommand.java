@@ -38,6 +38,7 @@ final class StatusCommand implements Callable<Integer> {
     StatusReport status = request.sendForJson(StatusReport.class);
     System.out.print(
         formatSummary(status)
+            + StandbyCommand.formatStatus(status.standby())
             + formatNodes(status)
             + formatKeyspaces(status)
             + formatLoads(status)

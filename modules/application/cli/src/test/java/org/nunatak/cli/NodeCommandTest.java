@@ -80,7 +80,8 @@ class NodeCommandTest {
             List.of(),
             0,
             Map.of(),
-            Map.of()),
+            Map.of(),
+            null),
         Set.of("leaving"));
   }
 

@@ -22,6 +22,7 @@ import org.nunatak.server.files.DataDirectory;
 import org.nunatak.server.http.GrantAuthorizer;
 import org.nunatak.server.http.KeyRefusals;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.http.SiteGuard;
 import org.nunatak.server.monitoring.JobMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.monitoring.StatementCounter;
@@ -136,6 +137,7 @@ final class DataServices implements AutoCloseable {
     routes.setGrantAuthorizer(new GrantAuthorizer(gateway.getAccess(), gateway.getMemory()));
     routes.setClusterVersionSource(
         () -> gateway.getTransport().getClusterVersion().getActiveVersion());
+    routes.setSiteGuard(new SiteGuard(gateway.getTimelines().getSite()));
     routes.setTicketSource(gateway::getSnapshotTicket);
     routes.setKeyWatcher(
         () -> gateway.getLeaderTracker().getExpiredKeyPosition().orElse(Routes.NO_POSITION),
@@ -168,7 +170,7 @@ final class DataServices implements AutoCloseable {
             graphScanner,
             settings.createStorageRoots());
     closer.register(backupService::close);
-    JobMetrics.registerMetrics(backupService.getJobs(), registry);
+    JobMetrics.registerMetrics(backupService.getJobs(), gateway, registry);
     AdminRoutes adminRoutes =
         new AdminRoutes(
             adminService,
@@ -189,6 +191,7 @@ final class DataServices implements AutoCloseable {
         .addTo(routes);
     new ShapeRoutes(adminRoutes, bulkWriters.getShapes().getAdministration()).addTo(routes);
     new HistoryRoutes(adminRoutes, adminService.getHistory()).addTo(routes);
+    new StandbyRoutes(adminRoutes, backupService.createStandbyService()).addTo(routes);
     new BackupRoutes(adminRoutes, backupService).addTo(routes);
     new GraphStoreRoutes(
             sparqlService.getGraphStore(),

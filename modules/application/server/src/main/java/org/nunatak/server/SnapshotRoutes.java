@@ -47,6 +47,11 @@ record SnapshotRoutes(
   private void listSnapshots(HttpExchange exchange) throws IOException {
     NamedSnapshotMethods.Listing listing =
         Futures.await(gateway.getNamedSnapshots().fetchListing(TIMEOUT), exchange.getDeadline());
+    if (gateway.getTimelines().getSite().mayBeStandby()) {
+      // Without a snapshot of the primary, the restored names have no timestamps either.
+      Futures.await(
+          gateway.getTimelines().getSite().findCurrentTimestamp(TIMEOUT), exchange.getDeadline());
+    }
     exchange.setHeader("Cache-Control", "no-store");
     exchange.sendJson(
         new SnapshotReport.Listing(

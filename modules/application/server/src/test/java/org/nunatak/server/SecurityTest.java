@@ -108,6 +108,9 @@ class SecurityTest {
           Role.ADMIN,
               List.of(
                   "POST /init",
+                  "POST /standby/follow",
+                  "POST /standby/promote",
+                  "POST /standby/stop",
                   "GET /roles",
                   "PUT /roles",
                   "DELETE /roles",

@@ -255,7 +255,8 @@ final class RecoveryPlanner {
             listKeptSnapshots(),
             shapeRules.position(),
             shapeRules.bindings(),
-            metadata.droppedSnapshots()),
+            metadata.droppedSnapshots(),
+            metadata.site() == null ? null : metadata.site().withoutSnapshots()),
         reports.stream()
             .map(report ->
                 new RecoveryPlan.Survivor(

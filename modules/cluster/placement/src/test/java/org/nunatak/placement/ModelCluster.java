@@ -90,7 +90,8 @@ final class ModelCluster implements ClusterObservation {
                 List.of(),
                 0,
                 List.of(),
-                List.of()));
+                List.of(),
+                null));
     for (int index = 1; index < nodeCount; index++) {
       addNode("zone" + index % zoneCount);
     }

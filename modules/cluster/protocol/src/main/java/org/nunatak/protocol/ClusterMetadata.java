@@ -19,6 +19,7 @@ import org.nunatak.runtime.Since;
  * @param shapePosition with {@code shapeBindings}, the {@link ShapeRules}
  * @param droppedSnapshots the last ones, newest first, which a repeated request must not create
  *     again
+ * @param site null stands for {@link SiteState#PRIMARY}
  */
 public record ClusterMetadata(
     int replicationFactor,
@@ -35,7 +36,13 @@ public record ClusterMetadata(
     @Since(4) List<NamedSnapshot> namedSnapshots,
     @Since(4) long shapePosition,
     @Since(4) List<ShapeRules.Binding> shapeBindings,
-    @Since(4) List<NamedSnapshot> droppedSnapshots) {
+    @Since(4) List<NamedSnapshot> droppedSnapshots,
+    @Since(6) @Nullable SiteState site) {
+
+  public SiteState getSite() {
+    return site == null ? SiteState.PRIMARY : site;
+  }
+
   public @Nullable ClusterJob findJob(long jobId) {
     return jobs.stream().filter(job -> job.id() == jobId).findAny().orElse(null);
   }
@@ -52,8 +59,22 @@ public record ClusterMetadata(
     return new ShapeRules(shapePosition, shapeBindings);
   }
 
+  /** Returns the timestamp that a query reads if the log is at {@code position}. */
+  public long getCurrentTimestamp(long position) {
+    return getSite().isStandby()
+        ? getSite().findCurrentSnapshot(position).map(SiteState.Snapshot::lastTimestamp).orElse(0L)
+        : getTimeline().toTimestamp(position);
+  }
+
   /** Returns the watermark as clients see it. */
   public long getOldestTimestamp() {
+    if (getSite().isStandby()) {
+      return getSite().snapshots().stream()
+          .filter(snapshot -> !snapshot.isNamed() && snapshot.position() >= watermark)
+          .mapToLong(SiteState.Snapshot::firstTimestamp)
+          .findFirst()
+          .orElse(0);
+    }
     return getTimeline().toTimestamp(watermark);
   }
 

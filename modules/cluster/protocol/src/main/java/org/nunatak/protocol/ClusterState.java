@@ -22,7 +22,7 @@ public final class ClusterState {
       of(
           new ClusterMetadata(
               0, List.of(), List.of(), List.of(), List.of(), 0, 0, List.of(), List.of(), 0,
-              List.of(), List.of(), 0, List.of(), List.of()));
+              List.of(), List.of(), 0, List.of(), List.of(), null));
 
   /** A smaller cluster has no dedicated voters. */
   public static final int MIN_LARGE_NODE_COUNT = 19;
@@ -62,6 +62,7 @@ public final class ClusterState {
     ShapeRules shapeRules = metadata.getShapeRules();
     List<NamedSnapshot> namedSnapshots = metadata.namedSnapshots();
     List<NamedSnapshot> droppedSnapshots = metadata.droppedSnapshots();
+    SiteState site = metadata.site();
     long watermark = metadata.watermark();
     int finalizedVersion = metadata.finalizedVersion();
     switch (record) {
@@ -122,6 +123,7 @@ public final class ClusterState {
         namedSnapshots = all;
         droppedSnapshots = listDroppedSnapshots(all);
       }
+      case LogRecord.SetSite(SiteState state) -> site = state.recordAt(position);
       case LogRecord.SetWatermark(long timestamp) -> watermark = timestamp;
       case LogRecord.SetClusterVersion(int version) -> finalizedVersion = version;
     }
@@ -141,7 +143,8 @@ public final class ClusterState {
             namedSnapshots,
             shapeRules.position(),
             shapeRules.bindings(),
-            droppedSnapshots),
+            droppedSnapshots,
+            site),
         ranges);
   }
 

@@ -30,6 +30,7 @@ import org.nunatak.runtime.StoreException;
  * @param sequenceNumber counts the heartbeats of the leadership from 1
  * @param speedsBySlowNode see {@link PeerHealth#getSpeed}
  * @param filtersTerms whether the leader has a current {@link TermFilter}
+ * @param isStandby tells a node that is behind not to serve the log's current snapshot
  */
 public record Heartbeat(
     Peer leader,
@@ -50,7 +51,8 @@ public record Heartbeat(
     long relayBootId,
     @Since(value = 5, ignorable = true) long sequenceNumber,
     @Since(value = 6, ignorable = true) Map<Long, Double> speedsBySlowNode,
-    @Since(value = 6, ignorable = true) boolean filtersTerms) {
+    @Since(value = 6, ignorable = true) boolean filtersTerms,
+    @Since(6) boolean isStandby) {
   public static final long NOT_RELAYED = 0;
 
   /** The free space that bulk writes leave for commits, flushes and compactions. */
@@ -96,6 +98,7 @@ public record Heartbeat(
         newRelayBootId,
         sequenceNumber,
         speedsBySlowNode,
-        filtersTerms);
+        filtersTerms,
+        isStandby);
   }
 }

@@ -2,6 +2,7 @@ package org.nunatak.protocol;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nunatak.rpc.RpcMethod;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.Since;
@@ -59,6 +60,15 @@ public final class LeaderMethods {
       long backupTimestamp,
       long randomBits,
       @Since(value = 5, ignorable = true) long emptyPosition) {}
+
+  /**
+   * The arguments of {@link #SET_SITE}.
+   *
+   * @param timeline the timestamps that a new or a promoted standby must stay above; for a new one,
+   *     also its empty snapshot
+   */
+  public record SiteChange(
+      SiteState.Mode expectedMode, SiteState state, @Nullable TimelineRequest timeline) {}
 
   /**
    * The arguments of {@link #RESERVE_PATTERNS}. Without patterns, it ends the reservation.
@@ -160,6 +170,13 @@ public final class LeaderMethods {
   public static final ChangeMethod<TimelineRequest, Long> BEGIN_TIMELINE =
       ChangeMethod.wrapMethod(
           RpcMethod.ofControl("leader.beginTimeline", TimelineRequest.class, Long.class));
+
+  /**
+   * Returns the position of the change. Fails with {@code CONFLICT} in another than the expected
+   * mode.
+   */
+  public static final ChangeMethod<SiteChange, Long> SET_SITE =
+      ChangeMethod.wrapMethod(RpcMethod.of("leader.setSite", SiteChange.class, Long.class));
 
   /** Returns the ID of a new load. */
   public static final RpcMethod<Empty, Long> BEGIN_LOAD =

@@ -274,6 +274,11 @@ public sealed interface LogRecord extends LogPayload {
   @Since(4)
   record SetNamedSnapshots(List<NamedSnapshot> snapshots) implements LogRecord {}
 
+  /** Replaces the role of the cluster beside its primary or its standby. */
+  @Tag(0x517E)
+  @Since(6)
+  record SetSite(SiteState state) implements LogRecord {}
+
   /** Advances the oldest readable snapshot. */
   @Tag(0x7B7E)
   record SetWatermark(long timestamp) implements LogRecord {}

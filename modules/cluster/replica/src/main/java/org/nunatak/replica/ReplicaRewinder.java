@@ -131,7 +131,8 @@ final class ReplicaRewinder {
                 .toList(),
             metadata.shapePosition(),
             metadata.shapeBindings(),
-            metadata.droppedSnapshots()),
+            metadata.droppedSnapshots(),
+            metadata.site()),
         state.coverage().stored().subtract(keptSpans).getSpans().stream()
             .map(span -> new Gap(span, 0, position))
             .toList(),

@@ -76,7 +76,8 @@ final class LexiconRecoveryTest {
                 List.of(),
                 0,
                 List.of(),
-                List.of()),
+                List.of(),
+                null),
             0));
     writeCheckpoint();
   }

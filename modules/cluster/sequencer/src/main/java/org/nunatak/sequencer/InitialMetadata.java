@@ -50,7 +50,8 @@ final class InitialMetadata {
         List.of(),
         0,
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   private static List<Key> getBoundaries(Keyspace keyspace) {

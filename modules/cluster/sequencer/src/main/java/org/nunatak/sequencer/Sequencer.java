@@ -327,8 +327,10 @@ public final class Sequencer implements AutoCloseable {
                 .submitChange(
                     LeaderMethods.PUT_JOB,
                     request,
-                    request.arguments().mayStartOrEnd() ? Policy.VISIBLE : Policy.COMMITTED,
+                    request.arguments().mayStartOrEnd() ? Policy.SITE : Policy.COMMITTED,
                     leader.getJobs()::putJob));
+    registerChange(
+        LeaderMethods.SET_SITE, Policy.SITE, (leader, change) -> leader.getLoads().setSite(change));
     registerChange(
         LeaderMethods.REMOVE_JOB, Policy.COMMITTED, (leader, id) -> leader.getJobs().removeJob(id));
     registerChange(

@@ -189,6 +189,17 @@ public final class AdminService implements AutoCloseable {
     writer.finish();
   }
 
+  /** Passes the changes that turn one pinned snapshot into another, in batches. */
+  public void readDifferences(
+      long fromPosition, long toPosition, Consumer<List<ChangeFeed.Change>> consumer) {
+    differenceReader.readDifferences(
+        fromPosition,
+        toPosition,
+        ChangeSelector.ALL_NET_CHANGES,
+        Deadline.createUnlimited(),
+        consumer);
+  }
+
   private RequestDictionary createDictionary(Deadline deadline) {
     return new RequestDictionary(reads.getGateway().getTermResolver(), deadline);
   }

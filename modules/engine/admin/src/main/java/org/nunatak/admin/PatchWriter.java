@@ -9,8 +9,8 @@ import org.apache.jena.graph.Node;
 import org.apache.jena.graph.NodeFactory;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.gateway.Gateway;
+import org.nunatak.gateway.snapshot.TimelineService;
 import org.nunatak.protocol.Attribution;
-import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.term.TermBatch;
 
@@ -22,7 +22,7 @@ final class PatchWriter {
   private static final int BATCH_SIZE = 4096;
 
   private final QuadWriter writer;
-  private final Timeline timeline;
+  private final TimelineService timelines;
   private final List<ChangeFeed.Change> batch = new ArrayList<>();
 
   /** The attribution of each change in {@link #batch}. */
@@ -31,7 +31,7 @@ final class PatchWriter {
   private long openPosition = -1;
 
   PatchWriter(Gateway gateway, OutputStream output, Deadline deadline) {
-    timeline = gateway.getTimelines().getTimeline();
+    timelines = gateway.getTimelines();
     // Jena's reader drops the first character of a label that is not in angle brackets.
     writer = new QuadWriter(gateway, output, /* bracketsBlankNodes= */ true, deadline);
   }
@@ -65,7 +65,7 @@ final class PatchWriter {
       endTransaction();
       openPosition = change.timestamp();
       if (openPosition != NO_COMMIT) {
-        writer.writeAscii("H timestamp " + timeline.toTimestamp(openPosition) + " .\n");
+        writer.writeAscii("H timestamp " + timelines.toTimestamp(openPosition) + " .\n");
       }
       Attribution attribution = attributions.get(index);
       if (attribution != null) {

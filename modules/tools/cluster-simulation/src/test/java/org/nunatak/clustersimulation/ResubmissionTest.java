@@ -131,6 +131,7 @@ final class ResubmissionTest {
             relayBootId,
             0,
             Map.of(),
+            false,
             false));
     simulation.runFor(LeaderTracker.HEARTBEAT_INTERVAL);
   }

@@ -488,6 +488,7 @@ public final class HttpDispatcher {
         exchange.requireEmptyBody();
       }
       exchange.readCommitMessage(requireNonNull(routes));
+      routes.checkSite(route);
       route.handler().handle(exchange);
     } catch (Throwable failure) {
       finishWithFailure(request, route, exchange, failure);

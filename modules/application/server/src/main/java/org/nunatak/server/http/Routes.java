@@ -47,6 +47,7 @@ public final class Routes {
                   .formatted(path, String.join(" ", routesByPath.keySet())));
   private @Nullable GrantAuthorizer grantAuthorizer;
   private Predicate<String> requestLookup = _ -> false;
+  private @Nullable SiteGuard siteGuard;
   private IntSupplier clusterVersionSource = () -> 0;
   private LongSupplier ticketSource = () -> SnapshotService.NO_TICKET;
   private LongSupplier expiredKeySource = () -> NO_POSITION;
@@ -98,6 +99,16 @@ public final class Routes {
 
   boolean hasRequestDigest(long digest) {
     return requestDigestLookup.test(digest);
+  }
+
+  public void setSiteGuard(SiteGuard guard) {
+    siteGuard = guard;
+  }
+
+  void checkSite(Route route) {
+    if (siteGuard != null) {
+      siteGuard.checkRoute(route);
+    }
   }
 
   public void setClusterVersionSource(IntSupplier source) {

@@ -94,7 +94,7 @@ public final class NodeMetrics implements AutoCloseable {
         status,
         "cluster.snapshot",
         "The timestamp that a new query reads",
-        cluster -> cluster.metadata().getTimeline().toTimestamp(cluster.snapshot()));
+        cluster -> cluster.metadata().getCurrentTimestamp(cluster.snapshot()));
     addGauge(
         status,
         "cluster.oldest.snapshot",

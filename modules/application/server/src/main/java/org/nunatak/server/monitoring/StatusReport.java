@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.backup.StandbyReport;
 import org.nunatak.runtime.Since;
 
 /**
@@ -20,6 +21,7 @@ import org.nunatak.runtime.Since;
  * @param sampleEpochMillis when the nodes were asked for the following counts
  * @param latencies by operation, summed over the nodes that answered
  * @param requestCounts since each node started, by node ID and operation
+ * @param standby null unless the cluster is or was a standby, or has stopped its writes for one
  */
 public record StatusReport(
     @Nullable String leader,
@@ -37,7 +39,8 @@ public record StatusReport(
     List<UserReport> users,
     long sampleEpochMillis,
     Map<String, LatencyHistogram> latencies,
-    Map<String, Map<String, Long>> requestCounts) {
+    Map<String, Map<String, Long>> requestCounts,
+    @Nullable StandbyReport standby) {
 
   /**
    * One member.

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.admin.backup.StandbyReport;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.node.Node;
 import org.nunatak.protocol.ClusterMetadata;
@@ -161,7 +162,7 @@ public final class StatusService {
     return new StatusReport(
         findLeaderAddress(nodes),
         status.isSettled(),
-        status.metadata().getTimeline().toTimestamp(status.snapshot()),
+        status.metadata().getCurrentTimestamp(status.snapshot()),
         status.metadata().getOldestTimestamp(),
         status.metadata().replicationFactor(),
         status.metadata().getClusterVersion(),
@@ -182,7 +183,8 @@ public final class StatusService {
             activities.values().stream().flatMap(activity -> activity.users().stream()), reader),
         sampleEpochMillis,
         latencies,
-        countRequests(activities));
+        countRequests(activities),
+        StandbyReport.describeSite(status.metadata(), reader.role().includes(Role.ADMIN)));
   }
 
   private static Map<String, Map<String, Long>> countRequests(Map<Long, Activity> activities) {
@@ -200,7 +202,7 @@ public final class StatusService {
     return new StatusReport(
         findLeaderAddress(StatusReports.createNodeReports(status)),
         status.isSettled(),
-        status.metadata().getTimeline().toTimestamp(status.snapshot()),
+        status.metadata().getCurrentTimestamp(status.snapshot()),
         status.metadata().getOldestTimestamp(),
         status.metadata().replicationFactor(),
         status.metadata().getClusterVersion(),
@@ -217,7 +219,8 @@ public final class StatusService {
             activities.stream().flatMap(activity -> activity.users().stream()), reader),
         0,
         Map.of(),
-        Map.of());
+        Map.of(),
+        StandbyReport.describeSite(status.metadata(), false));
   }
 
   private static @Nullable String findLeaderAddress(List<NodeReport> nodes) {

@@ -5,6 +5,8 @@ import com.google.common.primitives.Longs;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.nunatak.gateway.snapshot.CommitHistory;
 import org.nunatak.gateway.snapshot.NamedSnapshotService;
 import org.nunatak.gateway.snapshot.TimelineService;
@@ -17,6 +19,7 @@ import org.nunatak.server.http.Parameters;
 /** Lets a request identify a snapshot by a wall-clock time or by its name. */
 public record SnapshotTimeResolver(
     CommitHistory history, TimelineService timelines, NamedSnapshotService namedSnapshots) {
+  private static final Set<String> CURRENT_BY_DEFAULT = Set.of("snapshot", "to");
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** Returns the snapshot that has {@code name}, or throws a 404. Blocks. */
@@ -28,11 +31,14 @@ public record SnapshotTimeResolver(
   }
 
   /**
-   * Replaces a time or a name in the parameter {@code name} by the timestamp of its snapshot.
-   * Blocks.
+   * Replaces a time or a name in the parameter {@code name} by the timestamp of its snapshot. On a
+   * standby, it also sets an absent {@code snapshot} or {@code to}. Blocks.
    */
   public void resolveParameter(Parameters parameters, String name, Deadline deadline) {
     String value = parameters.get(name);
+    if (timelines.getSite().mayBeStandby() && tryResolveOnStandby(parameters, name, deadline)) {
+      return;
+    }
     if (value == null || Longs.tryParse(value) != null) {
       return;
     }
@@ -41,6 +47,33 @@ public record SnapshotTimeResolver(
             ? findNamedSnapshot(value, deadline).position()
             : Futures.await(history.findSnapshot(parseTime(name, value)), deadline);
     parameters.setValue(name, Long.toString(timelines.toTimestamp(position)));
+  }
+
+  /** Returns false if the parameter needs no resolution, or the cluster has been promoted. */
+  private boolean tryResolveOnStandby(Parameters parameters, String name, Deadline deadline) {
+    String value = parameters.get(name);
+    if (value == null ? !CURRENT_BY_DEFAULT.contains(name) : Longs.tryParse(value) != null) {
+      return false;
+    }
+    // The timestamp of a name precedes it in the log, so this node has that after the next call.
+    NamedSnapshot named =
+        value != null && NamedSnapshot.isValidName(value)
+            ? findNamedSnapshot(value, deadline)
+            : null;
+    OptionalLong current =
+        Futures.await(timelines.getSite().findCurrentTimestamp(TIMEOUT), deadline);
+    if (current.isEmpty()) {
+      return false;
+    }
+    if (value != null && named == null) {
+      throw Parameters.createInvalidValueException(
+          name, value, "a timestamp or a name, since a standby takes no time");
+    }
+    parameters.setValue(
+        name,
+        Long.toString(
+            named == null ? current.getAsLong() : timelines.toTimestamp(named.position())));
+    return true;
   }
 
   /**

@@ -23,6 +23,7 @@ import org.nunatak.server.http.MediaTypes;
 import org.nunatak.server.http.Parameters;
 import org.nunatak.server.http.Role;
 import org.nunatak.server.http.Routes;
+import org.nunatak.server.http.SiteGuard;
 import org.nunatak.server.monitoring.RequestMetrics;
 import org.nunatak.server.monitoring.RunningRequests;
 import org.nunatak.server.settings.SharedSettings;
@@ -217,6 +218,7 @@ public record SparqlRoutes(
 
   private void executeUpdate(HttpExchange exchange, String text) throws IOException {
     exchange.requireRoleOnSomeGraph(Role.WRITE);
+    new SiteGuard(timelines.getSite()).checkNoStandby();
     // A form sends its blank fields too.
     exchange.getParameters().removeIfEmpty("default-graph-uri");
     exchange.getParameters().checkNames(UPDATE_PARAMETERS);

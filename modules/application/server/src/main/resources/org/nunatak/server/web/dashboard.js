@@ -44,13 +44,20 @@ function formatStatements(status) {
   return createElement("span", {}, count, createElement("small", attributes, ` at snapshot ${snapshot}`));
 }
 
+function describeStandby({ standby }) {
+  if (!standby || standby.mode === "primary") return {};
+  if (standby.mode !== "standby") return { Writes: createAlert(standby.mode === "fenced" ? "Refused: the standby was promoted" : "Stopped for a switchover") };
+  const lag = standby.lagSeconds === null ? "Restoring" : `${standby.lagSeconds.toFixed(1)} s`;
+  return { "Standby lag": standby.isFollowing && !standby.problem ? lag : createAlert(`${lag}, not following`) };
+}
+
 /** Sizes and the snapshot come from the leader. */
 function showSummary(status) {
   // Only the report for a restricted user has no nodes.
   const isRestricted = status.nodes.length === 0;
   for (const panel of document.querySelectorAll("#cluster-panels .panel:not([data-role])")) panel.hidden = isRestricted;
   if (isRestricted) {
-    showFigures({ "Cluster figures": "Need read access to all graphs", Snapshot: status.leader ? status.snapshot : UNKNOWN });
+    showFigures({ "Cluster figures": "Need read access to all graphs", Snapshot: status.leader ? status.snapshot : UNKNOWN, ...describeStandby(status) });
     return;
   }
   showFigures({
@@ -61,6 +68,7 @@ function showSummary(status) {
     "Replication factor": status.replicationFactor,
     "Stored, all replicas": status.leader ? formatSize(sumField(status.nodes, "storedBytes")) : UNKNOWN,
     Snapshot: status.leader ? status.snapshot : UNKNOWN,
+    ...describeStandby(status),
   });
 }
 

@@ -74,6 +74,16 @@ public record AccessService(
         rolesByName -> rules.roles().forEach(role -> rolesByName.put(role.name(), role)), deadline);
   }
 
+  /** Makes the roles those of {@code rules}. Blocks. */
+  public void replaceRules(AccessRules rules, Deadline deadline) {
+    changeRoles(
+        rolesByName -> {
+          rolesByName.clear();
+          rules.roles().forEach(role -> rolesByName.put(role.name(), role));
+        },
+        deadline);
+  }
+
   private void changeRoles(Consumer<Map<String, GraphRole>> change, Deadline deadline) {
     while (true) {
       deadline.checkActive();

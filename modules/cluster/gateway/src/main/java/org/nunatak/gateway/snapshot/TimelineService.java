@@ -2,6 +2,7 @@ package org.nunatak.gateway.snapshot;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nunatak.gateway.context.GatewayContext;
 import org.nunatak.protocol.ClusterStatus;
@@ -9,6 +10,7 @@ import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.NodeInfo;
 import org.nunatak.protocol.RetryPolicy;
+import org.nunatak.protocol.SiteState;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -26,10 +28,16 @@ public final class TimelineService {
 
   private final GatewayContext context;
   private final SnapshotService snapshots;
+  private final SiteService site;
 
   public TimelineService(GatewayContext context, SnapshotService snapshots) {
     this.context = context;
     this.snapshots = snapshots;
+    site = new SiteService(context, snapshots);
+  }
+
+  public SiteService getSite() {
+    return site;
   }
 
   /** Returns the timeline of the local replica or of the last heartbeat, whichever is later. */
@@ -44,7 +52,15 @@ public final class TimelineService {
         : applied;
   }
 
+  /** A standby returns the primary's timestamp for each position that {@link #findPosition} has. */
   public long toTimestamp(long position) {
+    SiteState state = site.getLocalState();
+    if (state.isStandby()) {
+      return state
+          .findSnapshotAt(position)
+          .map(SiteState.Snapshot::lastTimestamp)
+          .orElseGet(() -> getTimeline().toTimestamp(position));
+    }
     return getTimeline().toTimestamp(position);
   }
 
@@ -54,6 +70,29 @@ public final class TimelineService {
    * for one of another history.
    */
   public CompletableFuture<Long> findPosition(long timestamp, Duration timeout) {
+    if (site.getLocalState().snapshots().isEmpty() && !site.mayBeStandby()) {
+      return findOwnPosition(timestamp, timeout);
+    }
+    Optional<Long> knownPosition =
+        site.findPosition(timestamp, context.leaderTracker().getKnownSnapshot());
+    if (knownPosition.isPresent()) {
+      return CompletableFuture.completedFuture(knownPosition.get());
+    }
+    if (!site.mayBeStandby()) {
+      return findOwnPosition(timestamp, timeout);
+    }
+    return site.catchUp(timeout)
+        .thenCompose(currentPosition ->
+            site.findPosition(timestamp, currentPosition)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() ->
+                    site.getLocalState().isStandby()
+                        ? CompletableFuture.failedFuture(
+                            site.explainAbsence(timestamp, currentPosition))
+                        : findOwnPosition(timestamp, timeout)));
+  }
+
+  private CompletableFuture<Long> findOwnPosition(long timestamp, Duration timeout) {
     if (context.leaderTracker().getLastHeartbeat() != null) {
       long knownPosition = context.leaderTracker().getKnownSnapshot();
       Timeline timeline = getTimeline();

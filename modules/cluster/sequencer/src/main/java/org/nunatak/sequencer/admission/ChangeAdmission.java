@@ -11,6 +11,7 @@ import org.nunatak.protocol.ChangeRequest;
 import org.nunatak.protocol.ClusterJob;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LogRecord;
+import org.nunatak.protocol.SiteState;
 import org.nunatak.protocol.TransactionId;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.StoreException;
@@ -33,6 +34,8 @@ public final class ChangeAdmission {
     COMMITTED,
     /** Admitted like a commit, and acknowledged once every new snapshot includes it. */
     VISIBLE,
+    /** Like {@link #VISIBLE}, but also admitted by a cluster that takes no writes of clients. */
+    SITE,
     /** Like {@link #COMMITTED}, but also admitted while commits are refused, which it can end. */
     UNGUARDED
   }
@@ -91,6 +94,10 @@ public final class ChangeAdmission {
     appendMarker(header.id(), new LogRecord.BeginChange(header.id()));
     try {
       checkFence(header.fence());
+      SiteState site = context.getState().getMetadata().getSite();
+      if (policy == Policy.VISIBLE && !(site.isStandby() && header.fence() != null)) {
+        site.checkWritable();
+      }
       outcome =
           new LogRecord.EndChange(
               header.id(), codec.encode(handler.apply(request.arguments())), null);
@@ -156,7 +163,7 @@ public final class ChangeAdmission {
   }
 
   private CompletableFuture<?> awaitPosition(long position, Policy policy) {
-    return policy == Policy.VISIBLE
+    return policy == Policy.VISIBLE || policy == Policy.SITE
         ? acknowledgements.waitForVisibility(position)
         : context.appender().waitForCommit(position);
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.ClusterMetadata;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.PatternSet;
 import org.nunatak.protocol.Submission;
@@ -120,7 +121,9 @@ final class CommitValidator {
       return false;
     }
     Submission.ShapeCheck check = submission.shapeCheck();
-    if (check == null && !context.getState().getMetadata().shapeBindings().isEmpty()) {
+    ClusterMetadata metadata = context.getState().getMetadata();
+    // The primary has validated the changes of a standby.
+    if (check == null && !metadata.shapeBindings().isEmpty() && !metadata.getSite().isStandby()) {
       throw new StoreException(
           StoreException.Code.INVALID_INPUT,
           "this kind of write cannot be validated against the bound shapes; unbind them first");

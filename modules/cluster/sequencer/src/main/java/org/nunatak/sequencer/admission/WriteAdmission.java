@@ -180,6 +180,9 @@ public final class WriteAdmission {
 
   private CompletableFuture<Submission.Result> admit(Submission submission, boolean hasWaited) {
     LogRecord.Outcome record = submission.record();
+    if (record instanceof LogRecord.Commit || record instanceof LogRecord.Publish) {
+      context.getState().getMetadata().getSite().checkCommit(submission.user());
+    }
     if (submission.binding() != null
         && context.committedLog().getOutcomes().isFull(context.keyExpiry().getExpiredPosition())) {
       throw WriteGuard.createRefusal(

@@ -137,7 +137,8 @@ public final class HeartbeatSender {
             Heartbeat.NOT_RELAYED,
             ++heartbeatCount,
             slowNodes.getSlowNodes(),
-            filtersTerms);
+            filtersTerms,
+            context.getState().getMetadata().getSite().isStandby());
     for (List<Peer> group : groups) {
       Peer relay = group.getFirst();
       transport.send(

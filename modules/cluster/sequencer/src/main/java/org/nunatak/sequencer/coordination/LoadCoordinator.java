@@ -13,6 +13,7 @@ import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.protocol.LoadHold;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.OpenLoad;
+import org.nunatak.protocol.SiteState;
 import org.nunatak.protocol.Timeline;
 import org.nunatak.runtime.Empty;
 import org.nunatak.runtime.StoreException;
@@ -187,6 +188,28 @@ public final class LoadCoordinator {
       context.appender().append(new LogRecord.AbandonTimes(0));
     }
     return context.appender().getLastPosition();
+  }
+
+  /** See {@link LeaderMethods#SET_SITE}. A new leader may keep only the records before the last. */
+  public long setSite(LeaderMethods.SiteChange change) {
+    SiteState current = context.getState().getMetadata().getSite();
+    SiteState state = change.state();
+    if (current.mode() != change.expectedMode()) {
+      throw new StoreException(
+          StoreException.Code.CONFLICT,
+          "the cluster's mode is %s, expected %s".formatted(current.mode(), change.expectedMode()));
+    }
+    if (state.heldPosition() != current.heldPosition()) {
+      context.getState().checkReadable(state.heldPosition());
+    }
+    LeaderMethods.TimelineRequest timeline = change.timeline();
+    if (timeline != null) {
+      checkUnchanged(timeline.emptyPosition());
+      beginTimeline(timeline);
+      // The standby's log has the times at which it applied the changes.
+      context.appender().append(new LogRecord.AbandonTimes(0));
+    }
+    return context.appender().append(new LogRecord.SetSite(state));
   }
 
   /** A new timeline would void the timestamps that clients have of commits since then. */

@@ -110,6 +110,7 @@ public final class RetentionCoordinator {
             .mapToLong(ClusterJob::heldPosition)
             .min()
             .orElse(ClusterJob.NO_HOLD);
+    oldestPin = Math.min(oldestPin, context.getState().getMetadata().getSite().heldPosition());
     for (OpenLoad load : context.getState().listHeldLoads()) {
       long baseSnapshot = requireNonNull(load.hold()).baseSnapshot();
       oldestPin = baseSnapshot == 0 ? oldestPin : Math.min(oldestPin, baseSnapshot);

@@ -169,6 +169,6 @@ final class RelayDeliveryBenchmark {
     return ClusterState.of(
         new ClusterMetadata(
             3, nodes, List.of(), ranges, List.of(), 0, 0, List.of(), List.of(), 0, List.of(),
-            List.of(), 0, List.of(), List.of()));
+            List.of(), 0, List.of(), List.of(), null));
   }
 }

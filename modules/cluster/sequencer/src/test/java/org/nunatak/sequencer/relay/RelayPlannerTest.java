@@ -198,6 +198,7 @@ final class RelayPlannerTest {
             List.of(),
             0,
             List.of(),
-            List.of()));
+            List.of(),
+            null));
   }
 }

@@ -139,6 +139,16 @@ final class ArchiveReader {
     return ids.get(findReplayStart(snapshots, backupNumber, lastIndex)).sequence();
   }
 
+  /** Plans the restore of the last record, from which a standby can follow the archive. */
+  JobRequest.Restore planLastRecord(String location) {
+    if (readLastRecord().history() == null) {
+      throw createInputError(
+          "a standby needs an archive of cluster version 6; finalize the upgrade of the primary first");
+    }
+    checkEnd(0);
+    return planEnd(location, ids.size() - 1);
+  }
+
   private JobRequest.Restore planEnd(String location, int index) {
     long position = readRecord(index).throughPosition();
     return planReplay(location, index, position, position, 0);

@@ -1,5 +1,6 @@
 package org.nunatak.admin.backup;
 
+import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import org.nunatak.runtime.CorruptDataException;
  */
 record ArchiveReceipt(ArchiveRecord.Id recordId, long timestamp) {
   private static final String DIRECTORY = "archive-receipts/";
+  private static final String NAME_PATTERN = "[0-9]{16}-[0-9]{10}-[0-9]{1,18}";
 
   /** Returns the last receipt of the location if its record is missing. Blocks. */
   static Optional<ArchiveReceipt> findUnmatchedEnd(ObjectStore store) {
@@ -35,10 +37,18 @@ record ArchiveReceipt(ArchiveRecord.Id recordId, long timestamp) {
     }
   }
 
+  /** Returns the last of {@code id} and the records that have a receipt. Blocks. */
+  static ArchiveRecord.Id findLastRecordId(ObjectStore store, ArchiveRecord.Id id) {
+    return store.listNamesAfter(DIRECTORY, id.getName()).stream()
+        .filter(name -> name.matches(NAME_PATTERN))
+        .max(Comparator.naturalOrder())
+        .map(name -> parseName(name).recordId())
+        .orElse(id);
+  }
+
   /** Blocks. */
   void storeReceipt(ObjectStore store) {
-    String recordName = recordId.getObjectName().substring(ArchiveRecord.DIRECTORY.length());
-    store.createObject(DIRECTORY + recordName + "-" + timestamp, new byte[0]);
+    store.createObject(DIRECTORY + recordId.getName() + "-" + timestamp, new byte[0]);
   }
 
   private boolean hasRecord(ObjectStore store) {
@@ -48,7 +58,7 @@ record ArchiveReceipt(ArchiveRecord.Id recordId, long timestamp) {
   /** Returns the last receipt of each archive, by the archive's ID. */
   private static NavigableMap<Long, ArchiveReceipt> findLastReceipts(ObjectStore store) {
     return store.listNames(DIRECTORY).stream()
-        .filter(name -> name.matches("[0-9]{16}-[0-9]{10}-[0-9]{1,18}"))
+        .filter(name -> name.matches(NAME_PATTERN))
         .sorted()
         .map(ArchiveReceipt::parseName)
         .collect(

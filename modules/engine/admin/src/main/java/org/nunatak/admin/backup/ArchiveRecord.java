@@ -38,6 +38,7 @@ import org.nunatak.storage.key.KeyInterval;
  * @param ruleVersions ascending and not empty. The log had released the positions before the first
  * @param nameHistory null before cluster version 5
  * @param history null before cluster version 6
+ * @param successorClusterId 0, or the promoted standby whose {@link ArchiveSeal} this record is
  */
 record ArchiveRecord(
     long clusterId,
@@ -51,7 +52,8 @@ record ArchiveRecord(
     List<SnapshotName> names,
     List<RuleVersion> ruleVersions,
     @Since(5) @Nullable NameHistory nameHistory,
-    @Since(6) @Nullable History history) {
+    @Since(6) @Nullable History history,
+    @Since(6) long successorClusterId) {
   static final ObjectFormat<ArchiveRecord> FORMAT =
       new ObjectFormat<>(new FileFormat("archive-record", 1), Codecs.of(ArchiveRecord.class));
   static final String DIRECTORY = "archive/";
@@ -152,7 +154,15 @@ record ArchiveRecord(
     }
 
     String getObjectName() {
-      return String.format(Locale.ROOT, "%s%016d-%010d", DIRECTORY, archiveId, sequence);
+      return DIRECTORY + getName();
+    }
+
+    String getName() {
+      return String.format(Locale.ROOT, "%016d-%010d", archiveId, sequence);
+    }
+
+    Id getNext() {
+      return new Id(archiveId, sequence + 1);
     }
 
     Id getPrevious() {

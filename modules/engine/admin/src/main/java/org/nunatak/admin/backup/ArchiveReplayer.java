@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.nunatak.admin.job.JobRequest;
 import org.nunatak.admin.storage.ObjectStore;
@@ -26,15 +27,25 @@ import org.nunatak.term.TermBatchBuilder;
  * of a large one to all nodes.
  */
 final class ArchiveReplayer {
-  private static final int BYTES_PER_ROW = 128;
+  static final int BYTES_PER_ROW = 128;
   private static final int HEAP_BYTES_PER_BUFFER_BYTE = 64;
+
+  /** Stores what a replay has read. Both methods are harmless to repeat. */
+  interface Target {
+    void mintTerms(List<IndexReference> indexes);
+
+    /** Commits archived changes through {@code position}, and gives that snapshot {@code names}. */
+    void commitChanges(
+        List<RestoreLoader.Rows> rows, List<SnapshotName> names, long sequence, long position);
+  }
 
   private record PendingTerms(long firstIndex, TermBatchBuilder terms) {}
 
-  private final RestoreAttempt attempt;
+  private final Target target;
   private final Gateway gateway;
   private final ObjectStore store;
   private final JobRequest.Replay replay;
+  private final LongFunction<ArchiveRecord> records;
   private final long bufferByteLimit;
   private final ArchiveRecord lastRecord;
   private final NavigableMap<Long, List<SnapshotName>> namesByPosition;
@@ -46,17 +57,19 @@ final class ArchiveReplayer {
   private long termByteCount;
 
   ArchiveReplayer(
-      RestoreAttempt attempt,
+      Target target,
       Gateway gateway,
       ObjectStore store,
       JobRequest.Replay replay,
-      List<SnapshotName> names) {
-    this.attempt = attempt;
+      List<SnapshotName> names,
+      LongFunction<ArchiveRecord> records) {
+    this.target = target;
+    this.records = records;
     this.gateway = gateway;
     this.store = store;
     this.replay = replay;
-    bufferByteLimit = gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BUFFER_BYTE;
-    lastRecord = readRecord(replay.lastSequence());
+    bufferByteLimit = getBufferByteLimit(gateway);
+    lastRecord = records.apply(replay.lastSequence());
     Timeline timeline = lastRecord.timeline();
     TreeMap<Long, List<SnapshotName>> allNames =
         names.stream()
@@ -66,6 +79,10 @@ final class ArchiveReplayer {
                     TreeMap::new,
                     Collectors.toList()));
     namesByPosition = allNames.subMap(replay.afterPosition(), true, replay.throughPosition(), true);
+  }
+
+  static long getBufferByteLimit(Gateway gateway) {
+    return gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_BUFFER_BYTE;
   }
 
   long getLastTimestamp() {
@@ -82,7 +99,7 @@ final class ArchiveReplayer {
       long position = firstPosition;
       commitChanges(List.of(), firstSequence, position);
       for (long sequence = firstSequence; sequence <= replay.lastSequence(); sequence++) {
-        ArchiveRecord record = readRecord(sequence);
+        ArchiveRecord record = records.apply(sequence);
         if (record.afterPosition() > position || record.clusterId() != lastRecord.clusterId()) {
           throw new CorruptDataException("the archive has a gap before record " + sequence);
         }
@@ -106,6 +123,8 @@ final class ArchiveReplayer {
           position = through;
         }
       }
+      // A record without positions may still have terms.
+      mintBufferedTerms();
     }
   }
 
@@ -119,7 +138,7 @@ final class ArchiveReplayer {
             .toList();
     if (storedFrames.stream().mapToLong(FrameReference::getDecodedBytes).sum() > bufferByteLimit) {
       mintBufferedTerms();
-      attempt.mintTerms(record.indexes());
+      target.mintTerms(record.indexes());
     } else {
       new FrameReader(store).readFrames(storedFrames, getFrameByteLimit(), this::bufferTerms);
     }
@@ -172,11 +191,8 @@ final class ArchiveReplayer {
   private void commitChanges(List<RestoreLoader.Rows> storedRows, long sequence, long position) {
     mintBufferedTerms();
     List<RestoreLoader.Rows> rows = new ArrayList<>(storedRows);
-    RowBatcher batcher = new RowBatcher(rows::add);
-    changesByQuad.forEach(batcher::addRow);
-    batcher.flushRows();
-    changesByQuad.clear();
-    attempt.commitChanges(
+    rows.addAll(RowBatcher.drainRows(changesByQuad));
+    target.commitChanges(
         rows, namesByPosition.getOrDefault(position, List.of()), sequence, position);
   }
 
@@ -192,9 +208,5 @@ final class ArchiveReplayer {
 
   private int getFrameByteLimit() {
     return RestoreStream.getFrameByteLimit(gateway.getClusterState().getNodes().size());
-  }
-
-  private ArchiveRecord readRecord(long sequence) {
-    return new ArchiveRecord.Id(replay.archiveId(), sequence).readRecord(store);
   }
 }

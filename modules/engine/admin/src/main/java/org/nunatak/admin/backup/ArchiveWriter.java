@@ -80,6 +80,7 @@ final class ArchiveWriter {
           "a restore has changed the cluster's timestamps since backup %d; start the archive again"
               .formatted(backupNumber));
     }
+    checkSeal(store);
     monitor = new ArchiveMonitor(store, archiveId, recordCount);
     last =
         recordCount > 0
@@ -96,7 +97,8 @@ final class ArchiveWriter {
                 List.of(),
                 List.of(new RuleVersion(0, backup.accessRules(), backup.shapeBindings())),
                 null,
-                null);
+                null,
+                0);
   }
 
   /** Ends only by a failure. */
@@ -153,6 +155,7 @@ final class ArchiveWriter {
       monitor.checkRecords(store, recordCount);
       ArchiveRecord.Id id = new ArchiveRecord.Id(archiveId, recordCount);
       if (recordCount > 0 && !hasChanges(record)) {
+        checkSeal(store);
         return record.throughPosition();
       }
       if (ArchiveRecord.FORMAT.createValue(store, id.getObjectName(), record)) {
@@ -161,11 +164,22 @@ final class ArchiveWriter {
         return record.throughPosition();
       }
       // An earlier attempt wrote this record, and then failed to save its checkpoint.
+      checkSeal(store);
       last = id.readRecord(store);
       backupWriter.checkHistory(last);
       recordCount++;
       position = Math.max(position, last.throughPosition());
     }
+  }
+
+  /** Ends the cluster's writes and this job if a standby has stored the next record. */
+  private void checkSeal(ObjectStore store) {
+    ArchiveRecord.FORMAT
+        .findValue(store, new ArchiveRecord.Id(archiveId, recordCount).getObjectName())
+        .filter(record -> record.successorClusterId() != 0)
+        .ifPresent(seal -> {
+          throw ArchiveSeal.fenceCluster(reads.getGateway(), seal, job.getHeldPosition());
+        });
   }
 
   private ArchiveRecord createRecord(ObjectStore store, long afterPosition) {
@@ -212,7 +226,8 @@ final class ArchiveWriter {
                   Lists.transform(times.getAttributions(), Attribution::message),
                   changes.counts(),
                   changes.versionFrames(),
-                  changes.predicateIds()));
+                  changes.predicateIds()),
+          0);
     }
   }
 

@@ -98,6 +98,10 @@ public final class BackupService implements AutoCloseable {
     jobs = new JobService(gateway, this::prepareLocation, this::runJob, restoreLoader::discardRows);
   }
 
+  public StandbyService createStandbyService() {
+    return new StandbyService(this, backupJobs, roots, reads.getGateway());
+  }
+
   public JobService getJobs() {
     return jobs;
   }
@@ -270,6 +274,9 @@ public final class BackupService implements AutoCloseable {
       case JobRequest.Verify(String location) -> backupJobs.verifyLocation(job, location);
       case JobRequest.Export request -> exportJobs.exportStatements(job, request);
       case JobRequest.Archive _ -> runArchive(job);
+      case JobRequest.Standby request ->
+          new StandbyJobs(admin, bulkWriters, roots, restoreLoader, backupJobs)
+              .runJob(job, request);
       case JobRequest.Load request -> loadJobs.runJob(job, request);
       case JobRequest.Restore request when StreamedRestoreJobs.isStreamed(request) ->
           streamedRestores.runJob(job);

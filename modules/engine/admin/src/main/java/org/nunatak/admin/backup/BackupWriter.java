@@ -104,6 +104,9 @@ record BackupWriter(AdminReads reads, TermReader termReader, Deadline deadline) 
 
   /** Fails if the cluster has abandoned the history that {@code record} ends in. */
   void checkHistory(ArchiveRecord record) {
+    if (record.successorClusterId() != 0) {
+      throw createRefusal("the promotion of a standby has sealed the archive");
+    }
     checkHistory(record.clusterId(), record.termDigests());
     checkTimeline(record);
   }

@@ -122,10 +122,13 @@ record RestoreAdmission(AdminService admin) {
             "archive job %d is running, and a restore changes all timestamps; cancel it, and start it again after the restore"
                 .formatted(job.id()));
       }
-      if (isEarlier && state.request() instanceof JobRequest.Restore) {
+      if (isEarlier
+          && (state.request() instanceof JobRequest.Restore
+              || state.request() instanceof JobRequest.Standby)) {
         throw new StoreException(
             StoreException.Code.CONFLICT,
-            "restore job %d is running; see 'nunatak jobs'".formatted(job.id()));
+            "%s job %d is running; see 'nunatak jobs'"
+                .formatted(state.request().getKind(), job.id()));
       }
     }
   }

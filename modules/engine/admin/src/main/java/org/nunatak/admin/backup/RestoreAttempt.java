@@ -29,7 +29,7 @@ import org.nunatak.runtime.Deadline;
  * One attempt at a restore job. It commits the backup's snapshots, oldest first, and then the
  * archived changes. Each commit is harmless to repeat until the next one begins.
  */
-final class RestoreAttempt {
+final class RestoreAttempt implements ArchiveReplayer.Target {
   private record StoredContents(long timestamp, List<IndexReference> statementIndexes) {}
 
   private final RunningJob job;
@@ -74,18 +74,7 @@ final class RestoreAttempt {
   JobResult restoreBackup() {
     Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
     JobRequest.Replay replay = request.replay();
-    Catalog target = readTargetCatalog(store, manifest, replay);
-    ArchiveReplayer replayer =
-        replay == null ? null : new ArchiveReplayer(this, gateway, store, replay, target.names());
-    List<StoredContents> snapshots = listSnapshots(manifest);
-    prepareCluster(
-        manifest, snapshots, replayer == null ? manifest.snapshot() : replayer.getLastTimestamp());
-    // An earlier owner could otherwise publish its load after a later commit of this attempt.
-    new JobLoads(gateway).abortLoad(job.getState());
-    commitSnapshots(snapshots, target.names());
-    if (replayer != null) {
-      replayer.replayRecords(checkpoint.sequence(), checkpoint.position());
-    }
+    Catalog target = restoreStatements();
     JobResult result;
     try (Snapshot snapshot = admin.openSnapshot(OptionalLong.empty())) {
       result =
@@ -103,6 +92,33 @@ final class RestoreAttempt {
       catalog.restoreAccessRules(target.accessRules(), job);
     }
     return result;
+  }
+
+  /** Restores the terms, the statements and the names, and returns the catalog of that point. */
+  Catalog restoreStatements() {
+    Manifest manifest = new BackupChain(store).readManifest(request.backupNumber());
+    JobRequest.Replay replay = request.replay();
+    Catalog target = readTargetCatalog(store, manifest, replay);
+    ArchiveReplayer replayer =
+        replay == null
+            ? null
+            : new ArchiveReplayer(
+                this,
+                gateway,
+                store,
+                replay,
+                target.names(),
+                sequence -> new ArchiveRecord.Id(replay.archiveId(), sequence).readRecord(store));
+    List<StoredContents> snapshots = listSnapshots(manifest);
+    prepareCluster(
+        manifest, snapshots, replayer == null ? manifest.snapshot() : replayer.getLastTimestamp());
+    // An earlier owner could otherwise publish its load after a later commit of this attempt.
+    new JobLoads(gateway).abortLoad(job.getState());
+    commitSnapshots(snapshots, target.names());
+    if (replayer != null) {
+      replayer.replayRecords(checkpoint.sequence(), checkpoint.position());
+    }
+    return target;
   }
 
   /** Returns the catalog at the end of {@code replay}, or that of {@code manifest} without one. */
@@ -251,13 +267,14 @@ final class RestoreAttempt {
     return statementCount.sum();
   }
 
-  void mintTerms(List<IndexReference> indexes) {
+  @Override
+  public void mintTerms(List<IndexReference> indexes) {
 
     loader.mintTerms(job, location, indexes);
   }
 
-  /** Commits archived changes through {@code position}, and gives that snapshot {@code names}. */
-  void commitChanges(
+  @Override
+  public void commitChanges(
       List<RestoreLoader.Rows> rows, List<SnapshotName> names, long sequence, long position) {
     commitRows(rows);
     restoreNames(names);

@@ -196,7 +196,7 @@ final class RestoreLoader {
                   .reduce(BulkCommits.RetractionCheck::combineWith)
                   .orElse(null),
               null,
-              job.getState().start().user()));
+              job.getState().getCommitUser()));
     } catch (RuntimeException error) {
       StoreException failure = StoreException.from(error);
       commit.abortLoad(failure);

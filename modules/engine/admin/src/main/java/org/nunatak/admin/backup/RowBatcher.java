@@ -1,6 +1,9 @@
 package org.nunatak.admin.backup;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.storage.key.Key;
@@ -15,6 +18,16 @@ final class RowBatcher {
 
   RowBatcher(Consumer<RestoreLoader.Rows.Listed> consumer) {
     this.consumer = consumer;
+  }
+
+  /** Empties a map that says whether each quad is retracted, and returns its rows. */
+  static List<RestoreLoader.Rows> drainRows(Map<Key, Boolean> retractionsByQuad) {
+    List<RestoreLoader.Rows> rows = new ArrayList<>();
+    RowBatcher batcher = new RowBatcher(rows::add);
+    retractionsByQuad.forEach(batcher::addRow);
+    batcher.flushRows();
+    retractionsByQuad.clear();
+    return rows;
   }
 
   void addRow(Key quad, boolean isRetraction) {

@@ -1,6 +1,7 @@
 package org.nunatak.admin.job;
 
 import org.jspecify.annotations.Nullable;
+import org.nunatak.protocol.SiteState;
 import org.nunatak.runtime.Since;
 import org.nunatak.runtime.Tag;
 
@@ -9,7 +10,7 @@ public sealed interface JobCheckpoint {
   /** Returns whether an attempt that starts here has less to do than after {@code previous}. */
   default boolean isAfter(@Nullable JobCheckpoint previous) {
     return switch (this) {
-      case Archive _ -> true;
+      case Archive _, Standby _ -> true;
       case Publication _ -> false;
       case Restore restore ->
           !(previous instanceof Restore earlier)
@@ -26,6 +27,7 @@ public sealed interface JobCheckpoint {
       case Archive _ -> 0;
       case Publication publication -> publication.loadId();
       case Restore restore -> restore.loadId();
+      case Standby standby -> standby.loadId();
     };
   }
 
@@ -67,6 +69,14 @@ public sealed interface JobCheckpoint {
   @Tag(0xB113)
   record Publication(long loadId, long statementCount, @Since(5) boolean keepsOutcome)
       implements JobCheckpoint {}
+
+  /**
+   * The last load that a standby may have asked to publish, or 0. Its progress is in the {@link
+   * SiteState}.
+   */
+  @Since(6)
+  @Tag(0xB114)
+  record Standby(long loadId) implements JobCheckpoint {}
 
   /**
    * An archive that has every commit acknowledged before {@code epochMillis}.

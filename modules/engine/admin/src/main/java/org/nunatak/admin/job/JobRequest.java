@@ -20,6 +20,7 @@ public sealed interface JobRequest {
       case Export _ -> "export";
       case Archive _ -> "archive";
       case Load _ -> "load";
+      case Standby _ -> "standby";
       case Restore _, RestoreGraphs _ -> "restore";
     };
   }
@@ -79,6 +80,17 @@ public sealed interface JobRequest {
       RdfSource.checkAbsolute("base", baseIri);
     }
   }
+
+  /**
+   * Follows an archive until the cluster is promoted.
+   *
+   * @param restore present unless the cluster has a snapshot of its primary already
+   * @param isForcedPromotion whether the job promotes the cluster at once, without the storage
+   */
+  @Since(6)
+  @Tag(0xB108)
+  record Standby(String location, @Nullable Restore restore, boolean isForcedPromotion)
+      implements JobRequest {}
 
   /**
    * The changes at the source's positions (afterPosition, throughPosition], which the records

@@ -171,7 +171,7 @@ public final class JobService implements AutoCloseable {
   }
 
   /** Treats damaged objects as bad input, and not as a defect. */
-  static StoreException classifyFailure(RuntimeException failure) {
+  public static StoreException classifyFailure(RuntimeException failure) {
     return failure instanceof CorruptDataException || failure instanceof UnsupportedFormatException
         ? AdminService.createInputError(failure)
         : StoreException.from(failure);
@@ -181,7 +181,7 @@ public final class JobService implements AutoCloseable {
    * Returns whether another attempt or node may succeed. A node that is stopping fails its work
    * with {@code CANCELLED} or {@code INTERNAL}, so neither says anything about the job.
    */
-  static boolean isRetryable(StoreException failure) {
+  public static boolean isRetryable(StoreException failure) {
     return failure.isTransient()
         || failure.getCode() == StoreException.Code.CANCELLED
         || failure.getCode() == StoreException.Code.INTERNAL;
@@ -209,6 +209,7 @@ public final class JobService implements AutoCloseable {
     boolean isExclusive =
         request instanceof JobRequest.Archive
             || request instanceof JobRequest.Restore
+            || request instanceof JobRequest.Standby
             || request instanceof JobRequest.Load;
     for (ClusterJob job : runningJobs) {
       JobRequest other = JobState.decodeState(job).request();

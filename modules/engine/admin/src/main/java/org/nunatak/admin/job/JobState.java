@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.protocol.Attribution;
 import org.nunatak.protocol.ClusterJob;
+import org.nunatak.protocol.SiteState;
 import org.nunatak.runtime.Codec;
 import org.nunatak.runtime.Codecs;
 
@@ -41,6 +42,11 @@ public record JobState(
 
   public static JobState decodeState(ClusterJob job) {
     return CODEC.decode(job.state());
+  }
+
+  /** Returns the user of the job's commits. */
+  public String getCommitUser() {
+    return request instanceof JobRequest.Standby ? SiteState.STANDBY_USER : start.user();
   }
 
   JobState withStatus(Status newStatus, String newProblem, @Nullable JobResult newResult) {

@@ -84,6 +84,13 @@ public interface ObjectStore {
   List<String> listNames(String directory);
 
   /**
+   * Like {@link #listNames}, for the objects whose last components sort after {@code startName}.
+   */
+  default List<String> listNamesAfter(String directory, String startName) {
+    return listNames(directory).stream().filter(name -> name.compareTo(startName) > 0).toList();
+  }
+
+  /**
    * Returns {@code name}, which may come from a stored object, unless it could leave the location.
    */
   static String checkName(String name) {

@@ -202,16 +202,23 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
 
   @Override
   public List<String> listNames(String directory) {
+    return listNamesAfter(directory, "");
+  }
+
+  @Override
+  public List<String> listNamesAfter(String directory, String startName) {
     String keyPrefix = toKey(directory);
     List<String> names =
-        sendRequest(() -> listPages(keyPrefix, "/")).stream()
+        sendRequest(
+                () -> listPages(keyPrefix, "/", startName.isEmpty() ? null : keyPrefix + startName))
+            .stream()
             .flatMap(page ->
                 Stream.concat(
                     page.contents().stream().map(S3Object::key),
                     page.commonPrefixes().stream().map(CommonPrefix::prefix)))
             .map(key -> key.substring(keyPrefix.length()).replaceFirst("(?<=.)/$", ""))
             // A console represents an empty directory by a key that equals the prefix.
-            .filter(name -> !name.isEmpty())
+            .filter(name -> name.compareTo(startName) > 0)
             .toList();
     checkMarker();
     return names;
@@ -219,7 +226,7 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
 
   @Override
   public List<ObjectInfo> listObjects(String path) {
-    return sendRequest(() -> listPages(toKey(path), null)).stream()
+    return sendRequest(() -> listPages(toKey(path), null, null)).stream()
         .flatMap(page -> page.contents().stream())
         .map(object ->
             new ObjectInfo(
@@ -338,11 +345,16 @@ record S3Store(S3Client client, String bucket, String prefix, @Nullable String m
     }
   }
 
-  private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter) {
+  private List<ListObjectsV2Response> listPages(
+      String keyPrefix, @Nullable String delimiter, @Nullable String startAfter) {
     List<ListObjectsV2Response> pages =
         client
-            .listObjectsV2Paginator(
-                request -> request.bucket(bucket).prefix(keyPrefix).delimiter(delimiter))
+            .listObjectsV2Paginator(request ->
+                request
+                    .bucket(bucket)
+                    .prefix(keyPrefix)
+                    .delimiter(delimiter)
+                    .startAfter(startAfter))
             .stream()
             .toList();
     if (pages.isEmpty() || !Boolean.FALSE.equals(pages.getLast().isTruncated())) {

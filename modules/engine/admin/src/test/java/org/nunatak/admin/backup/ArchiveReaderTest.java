@@ -421,6 +421,7 @@ final class ArchiveReaderTest {
             names,
             List.of(new RuleVersion(0, AccessRules.EMPTY, List.of())),
             null,
-            null));
+            null,
+            0));
   }
 }

@@ -66,7 +66,8 @@ record SyntheticArchive(ObjectStore store, JobCheckpoint.HistoryStart start) {
                 Collections.nCopies(positions.length, ""),
                 counter.listCounts(),
                 frames,
-                counter.listPredicateIds()));
+                counter.listPredicateIds()),
+            0);
     ArchiveRecord.FORMAT.createValue(
         store, new ArchiveRecord.Id(start.archiveId(), sequence).getObjectName(), record);
   }
