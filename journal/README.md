@@ -100,6 +100,7 @@ An entry describes the code as it was at the time; [docs/](../README.md#document
 - [Stages that adapt to the cluster and to their rows](adaptive-stages.md)
 - [The traffic between stages](exchange-traffic.md)
 - [Stages in pieces](stage-pieces.md)
+- [The costs of large joins](large-join-costs.md)
 - [Stripes of subjects](subject-stripes.md)
 - [Cyclic joins on a cluster](cyclic-joins.md)
 - [The encoding of exchanged rows](exchange-encoding.md)

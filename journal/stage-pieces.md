@@ -74,7 +74,7 @@ One run of 7bdd6a61 with 12 billion triples, while the text index was still bein
 
 - In three hash stages on all 42 nodes, the last node ended at 1.04 to 1.18 times the mean. In most stages on the owners it was 2 to 5 times, which counts groups with few of the subjects.
 - The star joined its assays in the middle, so 824 million rows were exchanged twice, and the second table took 4.3 of 6.3 s. The join order had assumed a broadcast. It now excludes those that the heap cannot hold, and charges large lookups by object for their few senders.
-  With fixed costs and memory divided by 240, that changed 5 of 36 plans. The star is exchanged once, but the stage model rates it 11% and `union-of-joins` 45% slower than before, and three others 5 to 17% faster. **None of them was timed, and no test covers these two rules.**
+  With fixed costs and memory divided by 240, that changed 5 of 36 plans. The star is exchanged once, but the stage model rates it 11% and `union-of-joins` 45% slower than before, and three others 5 to 17% faster. None of them was timed. `ExchangeCostTest` covers the two rules.
 - Nodes spilled up to 2.6 GB alone and 5.3 GB in the day, judging by their free space. The last join of the triangles took 900 ns per table row, so a row now counts as 256 bytes instead of 128; that was not timed either.
   One task asked for a spill file of 6.5 GB, for an unknown reason.
 - In the day, stages used 52 cores while 42% of all were idle, and no sender averaged over 40% of its exchange rate. Most tasks had one thread: a task that waits for pages keeps its part of the core budget.
@@ -87,18 +87,11 @@ One run of 7bdd6a61 with 12 billion triples, while the text index was still bein
 - A planted acceptance of the second result of a piece failed 14 simulation tests and all of `AdaptiveStagesTest`. Forced stages repeat every piece in a third of the cases, so the differential tests race tasks too.
 - Negative times in analyzed plans came from deferred work: a step subtracted the time of its successors without having counted the task in which they ran.
 
-## Remaining, by expected gain
+## Remaining
 
-First find out why joins are up to seven times slower in the day: save analyzed plans there, with the bytes that each task spills and its waits for pages, which the reports lack.
-The join order should also use the costs of `JoinCosts`, which knows the nodes of each pattern and merge joins, in place of `ExchangeCost`.
+[The costs of large joins](large-join-costs.md) continues this entry, with the causes of the spills and of the slow working day.
 
-1. **Placement.** Pieces even out the replicas of a range, not the groups. A kind of subjects or a predicate is one run of ranges, and sending its rows to idle nodes costs the holder about as much as joining them.
-   [Stripes](exchange-traffic.md#stripes-of-subjects) would give such stages three to four times the nodes, and cost a short query [about one call](forwarded-lookups.md#adjacency). Measure both on the working day.
-2. **Budgets.** Beside short queries, large joins get half of the cores and 62 MB/s per sender, whatever they cost those queries. Loads now follow the delay that they cause (`isDelayedByLoad`); exchanges and long queries could too.
-   The burst of an exchange was cut from 16 to 3 MB by calculation only.
-3. **Overlapping stages.** A piece of a splittable stage could start once some senders have ended. That suits lookups, string filters and broadcast joins. A divided table would be built once per wave unless its node kept it, and a grouping needs all rows.
-   The pieces of a stage would no longer be fixed at its start, which the recomputation of lost rows assumes. It gains where consecutive stages have different holders.
-4. **An underestimated table still spills** in a stage that also scans. Its scans could be cut further, with a key share by interval.
-5. **Filters from build sides**, as a broadcast of only the keys. They would gain for tables of 5 to 20 million rows that match few rows of an exchanged scan, which none of the eight shapes has.
-6. **Large results** already have their terms decoded on the lexicon's replicas. 512 MB enter and leave one coordinator at 7 ns per byte each, which explains 7 of the 8.4 s. Only compression, or several coordinators, would help.
-7. A partial grouping that reduces nothing should pass its rows on, and the warm-up runs no stage.
+- The join order should use the costs of `JoinCosts`, which knows the nodes of each pattern and merge joins, in place of `ExchangeCost`.
+- **Overlapping stages.** A piece of a splittable stage could start once some senders have ended. A divided table would be built once per wave unless its node kept it, and a grouping needs all rows.
+  The pieces of a stage would no longer be fixed at its start, which the recomputation of lost rows assumes.
+- **Filters from build sides**, as a broadcast of only the keys. They would gain for tables of 5 to 20 million rows that match few rows of an exchanged scan, which none of the eight shapes has.
