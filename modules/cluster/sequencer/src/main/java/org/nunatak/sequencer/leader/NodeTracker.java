@@ -1,5 +1,7 @@
 package org.nunatak.sequencer.leader;
 
+import org.nunatak.protocol.Gap;
+import java.util.function.ToLongFunction;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Arrays;
@@ -304,7 +306,7 @@ public final class NodeTracker implements ClusterObservation {
 
   /** Returns whether a majority of the voters has fsynced the range up to {@code position}. */
   public boolean isDurable(Range range, long position) {
-    return position <= findMajorityPosition(range, 0, true);
+    return position <= findMajorityPosition(range, 0);
   }
 
   /**
@@ -312,12 +314,12 @@ public final class NodeTracker implements ClusterObservation {
    * Tentative copies count as far as the {@link CommitMarkers} have come.
    */
   long findAcknowledgeablePosition(Range range) {
-    return findMajorityPosition(range, markers.getPosition(), true);
+    return findMajorityPosition(range, markers.getPosition());
   }
 
   /** Returns the position that a majority of the range has fsynced, tentatively or not, or -1. */
   long findCopiedPosition(Range range) {
-    return findMajorityPosition(range, Long.MAX_VALUE, true);
+    return findMajorityPosition(range, Long.MAX_VALUE);
   }
 
   long getMarkerPosition() {
@@ -331,7 +333,8 @@ public final class NodeTracker implements ClusterObservation {
   long findCommonAcknowledgeablePosition(RangeMap rangeMap) {
     long position = Long.MAX_VALUE;
     for (Range range : rangeMap.getGroupRanges()) {
-      position = Math.min(position, findMajorityPosition(range, markers.getPosition(), false));
+      position = Math.min(position, findMajorityPosition(range, progress ->
+ hasVoterGap(progress, rangeMap) ? -1 : findSyncedPosition(progress, markers.getPosition())));
     }
     return position;
   }
@@ -344,16 +347,31 @@ public final class NodeTracker implements ClusterObservation {
         : progress.durablePosition();
   }
 
-  /** Unless {@code isForSpan}, the result holds for all ranges with the voters of {@code range}. */
-  private long findMajorityPosition(Range range, long tentativeLimit, boolean isForSpan) {
+  /** A learner's gaps affect no majority, and whole replica groups have them while ranges move. */
+  private static boolean hasVoterGap(ProgressReport progress, RangeMap rangeMap) {
+    for (Gap gap : progress.gaps()) {
+      for (Range range : rangeMap.findRanges(gap.span())) {
+        if (range.voters().contains(progress.nodeId())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private long findMajorityPosition(Range range, long tentativeLimit) {
+    return findMajorityPosition(
+        range,
+        progress ->
+            progress.findCompletePosition(
+                range.span(), findSyncedPosition(progress, tentativeLimit)));
+  }
+
+  private long findMajorityPosition(Range range, ToLongFunction<ProgressReport> getPosition) {
     long[] positions = new long[range.voters().size()];
     for (int index = 0; index < positions.length; index++) {
       ProgressReport progress = progressByNode.get(range.voters().get(index));
-      positions[index] =
-          progress == null || (!isForSpan && !progress.gaps().isEmpty())
-              ? -1
-              : progress.findCompletePosition(
-                  range.span(), findSyncedPosition(progress, tentativeLimit));
+      positions[index] = progress == null ? -1 : getPosition.applyAsLong(progress);
     }
     Arrays.sort(positions);
     return positions[(positions.length - 1) / 2];
