@@ -90,6 +90,8 @@ At 16,300 commits/s, with 10 billion triples. The shares are of the control thre
 | 5% | Retractions looked up in several generations of statements | The subject's slot is tested first |
 | 4% in the working day | The summary of each round for the leader's own, empty replica | Another thread makes it |
 
+The wait was probably not the only cause. While a range moved, its learner's gap disabled the position of all ranges, and one range moved during that peak. Now only the gaps of voters do. With 21 processes on one machine, acknowledgements fell from 16.5% to 10% of the thread's CPU time, and the cursor from 11% to 2%. A planted fault that also ignored the voters' gaps failed 1 of 48 seeds.
+
 A stall limit in place of the wait of 40 ms was tried first. On one machine, whose starved members stall all the time, it left the share at 19%.
 
 ## What remains

@@ -1,7 +1,5 @@
 package org.nunatak.sequencer.leader;
 
-import org.nunatak.protocol.Gap;
-import java.util.function.ToLongFunction;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Arrays;
@@ -11,10 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nunatak.placement.ClusterObservation;
 import org.nunatak.protocol.ClusterState;
+import org.nunatak.protocol.Gap;
 import org.nunatak.protocol.Heartbeat;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.NodeInfo;
@@ -333,8 +333,15 @@ public final class NodeTracker implements ClusterObservation {
   long findCommonAcknowledgeablePosition(RangeMap rangeMap) {
     long position = Long.MAX_VALUE;
     for (Range range : rangeMap.getGroupRanges()) {
-      position = Math.min(position, findMajorityPosition(range, progress ->
- hasVoterGap(progress, rangeMap) ? -1 : findSyncedPosition(progress, markers.getPosition())));
+      position =
+          Math.min(
+              position,
+              findMajorityPosition(
+                  range,
+                  progress ->
+                      hasVoterGap(progress, rangeMap)
+                          ? -1
+                          : findSyncedPosition(progress, markers.getPosition())));
     }
     return position;
   }
