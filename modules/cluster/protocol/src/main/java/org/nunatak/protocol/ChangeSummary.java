@@ -2,8 +2,7 @@ package org.nunatak.protocol;
 
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -41,45 +40,28 @@ public record ChangeSummary(long @Nullable [] predicates, int @Nullable [] keys)
   /** The key of entries that mint terms without listing them. */
   private static final int ANY_TERM_KEY = 0;
 
-  private static final ChangeSummary ANY_TERMS =
-      new ChangeSummary(new long[0], new int[] {ANY_TERM_KEY});
 
   private static final int SUBJECT = 0;
   private static final int PREDICATE = 1;
   private static final int OBJECT = 2;
   private static final int GRAPH = 3;
 
-  public static ChangeSummary summarizeRecord(LogRecord record) {
-    return switch (record) {
-      case LogRecord.Commit commit -> summarizeCommit(commit);
-      case LogRecord.Intern intern -> summarizeTerms(intern.terms());
-      case LogRecord.InternStaged _ -> ANY_TERMS;
-      case LogRecord.Publish _ -> UNKNOWN;
-      default -> NONE;
-    };
-  }
-
-  /** Returns a summary of all changes of {@code parts}. */
-  public static ChangeSummary mergeSummaries(List<ChangeSummary> parts) {
+  /** Returns a summary of all changes of {@code records}. */
+  public static ChangeSummary summarizeRecords(List<LogRecord> records) {
     Builder builder = new Builder();
-    parts.forEach(builder::addSummary);
-    return builder.buildSummary();
-  }
-
-  private static ChangeSummary summarizeCommit(LogRecord.Commit commit) {
-    Builder builder = new Builder();
-    builder.addQuads(commit.adds());
-    builder.addQuads(commit.retractions());
-    return builder.buildSummary();
-  }
-
-  private static ChangeSummary summarizeTerms(TermBatch terms) {
-    if (terms.getCount() > MAX_KEY_COUNT / 2 || terms.getByteCount() > MAX_HASHED_TERM_BYTES) {
-      return ANY_TERMS;
-    }
-    Builder builder = new Builder();
-    for (int index = 0; index < terms.getCount(); index++) {
-      builder.addKey(hashTerm(terms, index));
+    for (LogRecord record : records) {
+      switch (record) {
+        case LogRecord.Commit commit -> {
+          builder.addQuads(commit.adds());
+          builder.addQuads(commit.retractions());
+        }
+        case LogRecord.Intern intern -> builder.addTerms(intern.terms());
+        case LogRecord.InternStaged _ -> builder.addKey(ANY_TERM_KEY);
+        case LogRecord.Publish _ -> {
+          return UNKNOWN;
+        }
+        default -> {}
+      }
     }
     return builder.buildSummary();
   }
@@ -147,10 +129,12 @@ public record ChangeSummary(long @Nullable [] predicates, int @Nullable [] keys)
     return (int) TermBytes.computeHash(terms.data(), terms.getStart(index), terms.getEnd(index));
   }
 
-  /** Each collection becomes null at its limit. */
+  /** Each collection becomes null beyond its limit. */
   private static final class Builder {
     private @Nullable LongSet predicates = new LongOpenHashSet();
-    private @Nullable IntSet keys = new IntOpenHashSet();
+
+    /** Includes duplicates: the final sort removes them at less cost than a hash set. */
+    private @Nullable IntArrayList keys = new IntArrayList();
 
     void addQuads(long[] quads) {
       for (int offset = 0; offset < quads.length; offset += IndexOrder.COLUMN_COUNT) {
@@ -159,21 +143,21 @@ public record ChangeSummary(long @Nullable [] predicates, int @Nullable [] keys)
         if (keys != null) {
           addKey(hashNode(SUBJECT, quads[offset + SUBJECT]) | hashPredicate(predicate));
           addKey(hashNode(OBJECT, quads[offset + OBJECT]) | hashPredicate(predicate));
-          addKey(hashNode(GRAPH, quads[offset + GRAPH]));
+          long graph = quads[offset + GRAPH];
+          if (offset == 0 || graph != quads[offset - IndexOrder.COLUMN_COUNT + GRAPH]) {
+            addKey(hashNode(GRAPH, graph));
+          }
         }
       }
     }
 
-    void addSummary(ChangeSummary summary) {
-      if (summary.predicates == null) {
-        predicates = null;
-      } else {
-        Arrays.stream(summary.predicates).forEach(this::addPredicate);
+    void addTerms(TermBatch terms) {
+      if (terms.getCount() > MAX_KEY_COUNT / 2 || terms.getByteCount() > MAX_HASHED_TERM_BYTES) {
+        addKey(ANY_TERM_KEY);
+        return;
       }
-      if (summary.keys == null) {
-        keys = null;
-      } else {
-        Arrays.stream(summary.keys).forEach(this::addKey);
+      for (int index = 0; keys != null && index < terms.getCount(); index++) {
+        addKey(hashTerm(terms, index));
       }
     }
 
@@ -186,17 +170,38 @@ public record ChangeSummary(long @Nullable [] predicates, int @Nullable [] keys)
     }
 
     void addKey(int key) {
-      if (keys != null && keys.add(key) && keys.size() > MAX_KEY_COUNT) {
+      if (keys != null) {
+        keys.add(key);
+        if (keys.size() == 2 * MAX_KEY_COUNT) {
+          compactKeys();
+        }
+      }
+    }
+
+    /** Sorts the keys, removes duplicates and applies {@link #MAX_KEY_COUNT}. */
+    private void compactKeys() {
+      if (keys == null) {
+        return;
+      }
+      int[] elements = keys.elements();
+      Arrays.sort(elements, 0, keys.size());
+      int distinctCount = 0;
+      for (int index = 0; index < keys.size(); index++) {
+        if (distinctCount == 0 || elements[index] != elements[distinctCount - 1]) {
+          elements[distinctCount++] = elements[index];
+        }
+      }
+      keys.size(distinctCount);
+      if (distinctCount > MAX_KEY_COUNT) {
         keys = null;
       }
     }
 
     ChangeSummary buildSummary() {
-      int[] sortedKeys = keys == null ? null : keys.toIntArray();
-      if (sortedKeys != null) {
-        Arrays.sort(sortedKeys);
-      }
-      return new ChangeSummary(predicates == null ? null : predicates.toLongArray(), sortedKeys);
+      compactKeys();
+      return new ChangeSummary(
+          predicates == null ? null : predicates.toLongArray(),
+          keys == null ? null : keys.toIntArray());
     }
   }
 }

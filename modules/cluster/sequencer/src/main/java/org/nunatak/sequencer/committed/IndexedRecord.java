@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Supplier;
-import org.nunatak.protocol.ChangeSummary;
 import org.nunatak.protocol.LogRecord;
 import org.nunatak.protocol.RangeMap;
 import org.nunatak.protocol.TermShards;
@@ -23,14 +22,12 @@ public final class IndexedRecord {
   private final RangeMap rangeMap;
   private final Supplier<CommitRanges> commitRanges;
   private final Supplier<int[]> termShards;
-  private final Supplier<ChangeSummary> changes;
 
   public IndexedRecord(LogRecord record, RangeMap rangeMap) {
     this.record = record;
     this.rangeMap = rangeMap;
     commitRanges = Suppliers.memoize(() -> findRanges((LogRecord.Commit) record, rangeMap));
     termShards = Suppliers.memoize(() -> findShards(((LogRecord.Intern) record).terms()));
-    changes = Suppliers.memoize(() -> ChangeSummary.summarizeRecord(record));
   }
 
   public LogRecord getRecord() {
@@ -47,10 +44,6 @@ public final class IndexedRecord {
 
   public int[] getTermShards() {
     return termShards.get();
-  }
-
-  public ChangeSummary getChanges() {
-    return changes.get();
   }
 
   private static CommitRanges findRanges(LogRecord.Commit commit, RangeMap rangeMap) {

@@ -40,10 +40,10 @@ final class BatchChanges {
   }
 
   static ChangeSummary summarizeEntries(ServedLog log, List<LogEntry> entries) {
-    return ChangeSummary.mergeSummaries(
+    return ChangeSummary.summarizeRecords(
         entries.stream()
             .filter(entry -> entry.payload().length > 0)
-            .map(entry -> log.getRecord(entry).getChanges())
+            .map(entry -> log.getRecord(entry).getRecord())
             .toList());
   }
 
