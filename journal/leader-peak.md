@@ -94,6 +94,17 @@ The wait was probably not the only cause. While a range moved, its learner's gap
 
 A stall limit in place of the wait of 40 ms was tried first. On one machine, whose starved members stall all the time, it left the share at 19%.
 
+## Three nodes against 0.5.0
+
+On three nodes, every voter summarizes each batch of the log for its own replica. With a hash set and a sort per record, that took 28 µs per commit in all. One pass per batch, with one sort, replaced it.
+
+Both builds ran at the same time on one busy machine, with 64 clients and 2 million triples. Each row is one run.
+
+| Build | Commits/s, 0.5.0 and new | Milliseconds of CPU time per commit |
+|---|---|---|
+| Before | 4,831 and 4,400 | 0.94 and 1.03 |
+| After | 5,593 and 5,579 | 0.93 and 0.96 |
+
 ## What remains
 
 - The four copies for the followers are still encoded, encrypted and written by the control thread. Several network threads for the control class would remove that; a follower that forwards to its zone would halve it.

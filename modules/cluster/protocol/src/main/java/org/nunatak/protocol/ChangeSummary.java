@@ -40,7 +40,6 @@ public record ChangeSummary(long @Nullable [] predicates, int @Nullable [] keys)
   /** The key of entries that mint terms without listing them. */
   private static final int ANY_TERM_KEY = 0;
 
-
   private static final int SUBJECT = 0;
   private static final int PREDICATE = 1;
   private static final int OBJECT = 2;
