@@ -58,7 +58,7 @@ class ChangeSummaryTest {
   private long[] drawQuads(int quadCount) {
     long[] quads = random.longs(4L * quadCount, 1, Long.MAX_VALUE).toArray();
     for (int offset = 0; offset < quads.length; offset += 4) {
-      quads[offset + 1] = 1 + random.nextInt(3);
+      quads[offset + 1] = random.nextLong(1, 4);
       if (offset > 0 && random.nextBoolean()) {
         quads[offset + 3] = quads[offset - 1];
       }
