@@ -101,13 +101,15 @@ final class ReplicaPoll {
     Multiset<Peer> peers = ImmutableMultiset.copyOf(awaitedPeers);
     return peers.elementSet().stream()
         .filter(peer -> 2 * peers.count(peer) > peers.size())
-        .map(ReplicaPoll::formatAddress)
+        .map(this::formatAddress)
         .findAny()
         .orElse("");
   }
 
-  private static String formatAddress(Peer peer) {
-    return peer.host() + ":" + peer.port();
+  /** Returns the address that the status shows, or that of {@code peer} if there is none. */
+  private String formatAddress(Peer peer) {
+    NodeInfo node = reads.getGateway().getClusterState().findNode(peer.nodeId());
+    return node == null || node.httpUrl().isEmpty() ? peer.host() + ":" + peer.port() : node.httpUrl().replaceFirst("^https?://", "");
   }
 
   private <R> Map<String, R> collectResponses(

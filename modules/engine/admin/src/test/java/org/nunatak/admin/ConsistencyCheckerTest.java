@@ -1,5 +1,7 @@
 package org.nunatak.admin;
 
+import org.junit.jupiter.api.Timeout;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -135,7 +137,8 @@ class ConsistencyCheckerTest {
   }
 
   @Test
-  void namesTheNodeThatItWaitsFor() throws Exception {
+  @Timeout(120)
+void namesTheNodeThatItWaitsFor() throws Exception {
     try (AdminCluster cluster = new AdminCluster(directory, 3)) {
       cluster.loadText(AdminCluster.generateQuads(0, 500));
       cluster.nodes.waitUntilSettled();
