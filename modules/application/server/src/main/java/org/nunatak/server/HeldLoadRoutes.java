@@ -226,9 +226,9 @@ record HeldLoadRoutes(
   /** A repeated request gets the commit of the first. */
   private void publishLoad(HttpExchange exchange, Deadline deadline) throws IOException {
     AdminRoutes.refuseIdempotencyKey(exchange);
+    String assertions = readAssertions(exchange);
     long loadId = exchange.getParameters().getRequiredLong(LOAD);
     boolean sendsCounts = exchange.getParameters().getFlag(ChangeResponses.COUNTS);
-    String assertions = readAssertions(exchange);
     HeldLoad load =
         getFinder().findLoad(exchange, loadId, /* includesManaged= */ false, deadline).orElse(null);
     long position =

@@ -34,7 +34,9 @@ record TestLoadConnection(TestClient client, AtomicReference<String> clusterId)
       response.headers().firstValue(LoadRoutes.CLUSTER_HEADER).ifPresent(clusterId::set);
       if (response.statusCode() != 200) {
         throw new StoreException(
-            StoreException.Code.INVALID_INPUT,
+            response.statusCode() == 503
+                ? StoreException.Code.UNAVAILABLE
+                : StoreException.Code.INVALID_INPUT,
             response.statusCode() + " " + new String(response.body(), StandardCharsets.UTF_8));
       }
       return response.body();

@@ -141,7 +141,9 @@ class UpdateOutcomeTest {
             "INSERT DATA { %s }; LOAD <%s>".formatted(statement, serveDocument(() -> statement)),
             "dry-run=true");
 
-    assertThat(preview.body()).isEqualToIgnoringWhitespace("{\"added\":1,\"retracted\":0}");
+    assertThat(preview.body())
+        .isEqualToIgnoringWhitespace(
+            "{\"added\":1,\"retracted\":0,\"graphCount\":1,\"graphs\":[{\"graph\":\"default\",\"added\":1,\"retracted\":0}]}");
     client.sendUpdate("INSERT DATA { <urn:s> <urn:p> 2 }");
     Gateway gateway = CLUSTER.getCluster().getNode(0).getGateway();
     assertThat(

@@ -109,7 +109,9 @@ final class ReplicaPoll {
   /** Returns the address that the status shows, or that of {@code peer} if there is none. */
   private String formatAddress(Peer peer) {
     NodeInfo node = reads.getGateway().getClusterState().findNode(peer.nodeId());
-    return node == null || node.httpUrl().isEmpty() ? peer.host() + ":" + peer.port() : node.httpUrl().replaceFirst("^https?://", "");
+    return node == null || node.httpUrl().isEmpty()
+        ? peer.host() + ":" + peer.port()
+        : node.httpUrl().replaceFirst("^https?://", "");
   }
 
   private <R> Map<String, R> collectResponses(

@@ -1,7 +1,5 @@
 package org.nunatak.admin;
 
-import org.junit.jupiter.api.Timeout;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.jena.graph.NodeFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
@@ -138,7 +137,7 @@ class ConsistencyCheckerTest {
 
   @Test
   @Timeout(120)
-void namesTheNodeThatItWaitsFor() throws Exception {
+  void namesTheNodeThatItWaitsFor() throws Exception {
     try (AdminCluster cluster = new AdminCluster(directory, 3)) {
       cluster.loadText(AdminCluster.generateQuads(0, 500));
       cluster.nodes.waitUntilSettled();
