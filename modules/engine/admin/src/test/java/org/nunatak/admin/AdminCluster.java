@@ -31,6 +31,7 @@ import org.nunatak.gateway.bulk.BulkCommit;
 import org.nunatak.gateway.bulk.BulkCommits;
 import org.nunatak.gateway.commit.Transaction;
 import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.scan.ScanServer;
 import org.nunatak.load.service.LoadService;
 import org.nunatak.load.write.BulkWriter;
 import org.nunatak.load.write.BulkWriters;
@@ -216,7 +217,15 @@ final class AdminCluster implements AutoCloseable {
   }
 
   UndoService createUndoService() {
-    return getService().createUndoService(loadServices.getFirst().getScanServer());
+    return getService().createUndoService(getScanServer());
+  }
+
+  ScanServer getScanServer() {
+    return loadServices.getFirst().getScanServer();
+  }
+
+  BulkWriter createWriter() {
+    return bulkWriters.getFirst().createWriter();
   }
 
   /** Returns the background work that the loads of a node have done. */

@@ -15,7 +15,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nunatak.gateway.access.GraphAccess;
 import org.nunatak.gateway.change.ChangeCounts;
+import org.nunatak.gateway.snapshot.Snapshot;
+import org.nunatak.load.scan.GraphTransfers;
+import org.nunatak.load.write.BulkWriter;
+import org.nunatak.load.write.GraphScanner;
+import org.nunatak.protocol.Keyspace;
+import org.nunatak.protocol.Span;
 import org.nunatak.runtime.Deadline;
+import org.nunatak.runtime.StoreException;
 
 @Timeout(180)
 class LargeRevertTest {
@@ -78,7 +85,6 @@ class LargeRevertTest {
       assertThat(redo.retractedCount()).isZero();
       assertThat(exportLines(cluster).equals(loadedLines)).isTrue();
 
-      // Its subject has one of the last IDs, so only the replicas' scan meets it.
       long rewrite =
           cluster.commitText(
               "<http://example.org/item/19999> <http://example.org/size> \"19999\"^^<http://www.w3.org/2001/XMLSchema#integer> .\n",
@@ -87,6 +93,34 @@ class LargeRevertTest {
           .hasMessageContaining(
               "the later commit " + cluster.getGateway().getTimelines().toTimestamp(rewrite));
       assertThat(exportLines(cluster).equals(loadedLines)).isTrue();
+    }
+  }
+
+  /** An undo reads the start of a commit itself, and would find a conflict there first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theScanOfACommitConflictsWithALaterRetraction(
+      boolean isAfterSnapshot, @TempDir Path directory) {
+    try (AdminCluster cluster = new AdminCluster(directory, 1)) {
+      long first = cluster.commitText(AdminCluster.generateQuads(0, 10), "");
+      try (Snapshot pin = cluster.openSnapshot();
+          BulkWriter writer = cluster.createWriter()) {
+        long undone = cluster.commitText("", AdminCluster.generateQuads(0, 5));
+        long later = cluster.commitText("", AdminCluster.generateQuads(4, 5));
+        assertThat(pin.getTimestamp()).isBetween(first, undone - 1);
+        GraphTransfers transfers = new GraphTransfers(cluster.getScanServer());
+        transfers.addReversion(
+            List.of(Span.ofAll(Keyspace.SPO)),
+            new GraphScanner.ChangeSelection(undone - 1, null, /* isOneCommit= */ true));
+
+        assertThatThrownBy(() ->
+                transfers.commitAlone(
+                    writer, isAfterSnapshot ? undone : later, "admin", Deadline.createUnlimited()))
+            .isInstanceOfSatisfying(
+                StoreException.class,
+                failure -> assertThat(failure.getCode()).isEqualTo(StoreException.Code.CONFLICT));
+        assertThat(exportLines(cluster)).hasSize(4 * 5);
+      }
     }
   }
 
