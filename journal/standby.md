@@ -32,12 +32,13 @@ Each cluster had one node of 2 GB, with SeaweedFS as the storage, all on one bus
 | `standby switchover`, with the start of the command | 3.3 s |
 
 The history checker ran two clusters of three nodes with 20 faults between them and a promotion, and compared 54 exports of the standby with its model, without a violation.
-It reported 21 with a standby that read at the end of its log instead of at its entry.
+A second run, with 22 faults and an S3 server that failed 2% of the requests, compared 47 more. The checker reported 21 violations with a standby that read at the end of its log instead of at its entry.
 
 ## What remains
 
 - Nothing was measured on more than one machine, or with a round trip to the storage. A rolling upgrade needs a second release with a standby.
 - The lag of an idle primary reaches 40 s, because it writes empty records only that often.
+- Under three restarts of all nodes, S3 faults and a starved CPU, the first restore of one run had not ended after 3 minutes.
 - The old site must be emptied to become the standby.
 - Idempotency keys and the history do not survive a promotion.
 - The deterministic simulation has no standby.

@@ -48,6 +48,10 @@ class Standby:
         # The archive may still lack its first record.
         wait_until(lambda: self._cluster.http.retry_request("POST", path).is_successful(), 60)
         require_condition(wait_until(lambda: bool(self._fetch_report()), 60), "no standby")
+        # Further faults could prolong the restore beyond the workload.
+        self._injector.run_fault_and_recover(random.choice(self._cluster.settings.faults))
+        has_snapshot = wait_until(lambda: bool(self._fetch_report().get("snapshot")), 180)
+        require_condition(has_snapshot, f"the standby has no snapshot: {self._fetch_report()}")
         for thread in self._threads:
             thread.daemon = True
             thread.start()
