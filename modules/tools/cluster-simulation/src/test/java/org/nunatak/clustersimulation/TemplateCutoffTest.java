@@ -72,6 +72,8 @@ final class TemplateCutoffTest {
       settled.recovery().awaitSettled();
     }
     simulation.await(listSessions().getFirst().getNode().getUpgrades().finalizeUpgrade());
+    // The other nodes may activate the new version later.
+    simulation.runFor(Duration.ofSeconds(1));
 
     TermBatch newAccessions = createAccessions(ACCESSION_COUNT, 1000);
     long[] newIds = internTerms(listSessions().getLast(), newAccessions);
