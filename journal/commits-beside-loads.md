@@ -22,6 +22,20 @@ So the nodes now time each part of the delivery, and the harness tabulates the p
 | A publication dropped every interval of the other nodes, in case a segment reached into one. Each drop rebuilt the index and the memtable | Applying one batch took 40 to 360 ms on all storage nodes at once. We inferred the cause from the code | Only the bounds of the load's own files are candidates |
 | A reference to staged terms is a barrier for [tentative delivery](tentative-delivery.md) | About 40% of the rounds have one | None; see below |
 
+## Result
+
+One run each, on different sets of machines and with the other changes of that hour, so no single change is measured.
+
+| Working day on 48 machines, in ms | Before: c4fd8ed8, 10 billion triples | After: 2a98c031, 12 billion | Target |
+|---|---|---|---|
+| Commits, p50 | 23.7 | 23.9 | 25 |
+| The p99 of the worst 10 s | 161 | **119** | 100 |
+| Mean lookup while the night is parsed | 4.2 | 2.7 to 3.0 | |
+| Mean replication then | 7.9 | 6.1 to 6.9 | |
+| Mean delivery then | 12.8 | 11.0 to 14.1 | |
+
+One window of eleven missed the target, early in the parse. The others had 42 to 86 ms, and those around the publication 47. Delivery during the parse did not improve.
+
 ## 200 machines
 
 With 4 cores each, 2 billion triples and no load, a commit took 35 to 39 ms, of which delivery took 16. The markers took 8, and the leader's control thread was 60% busy.

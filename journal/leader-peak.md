@@ -94,6 +94,8 @@ The wait was probably not the only cause. While a range moved, its learner's gap
 
 A stall limit in place of the wait of 40 ms was tried first. On one machine, whose starved members stall all the time, it left the share at 19%.
 
+With the changes of the table, but before that of the gaps, the peak was **23,180 commits/s** on 48 machines with 12 billion triples (2a98c031, one run; the target is 20,000).
+
 ## Three nodes against 0.5.0
 
 On three nodes, every voter summarizes each batch of the log for its own replica. With a hash set and a sort per record, that took 28 µs per commit in all. One pass per batch, with one sort, replaced it.

@@ -79,6 +79,8 @@ Two faults were planted: the leader ignores the filter's answer, or does not low
 ## What remains
 
 The filter halves the calls of `bench`, to 3.2 per commit, and does not reach one. An old term needs its bytes, and no one machine has room for those: even 16 bytes for each of 1.6 billion terms exceed the leader's disk.
+With 12 billion triples the filter has 2.8 GB. After the leader's zone was killed, the new leader needed 127 s to build its own, 39 s of them with that zone down.
+
 One call would save little anyway. On 48 machines the whole lookup takes 2.5 ms and one of its calls 2.4, so only an answer on the gateway or the leader would be faster.
 The leader has the terms of the last 45 s, but a gateway cannot know which those are without a further index, and real retractions are seldom that young.
 A curation tool that reads a record and changes it through the same node already finds its terms in that node's cache.
