@@ -75,14 +75,17 @@ with 2 ms of work instead of 5, which makes a speed about the share of CPU time 
 **At full size**, 12 billion triples with queries and commits but no large joins or load (one run), the query p99 of the worst 10 s was 57 ms through HAProxy, and 103 with random nodes.
 That of commits was 53 and 94. The first 10 s of queries after the load had 430 ms.
 
-**On 21 real processes** of one busy machine, with the same pauses, 400 queries/s and 200 commits/s through HAProxy, and only the C1 compiler (one run):
+**On 21 real processes** of an otherwise idle machine with 32 cores (23a14cd8), with the same pauses, 1,000 queries/s and 500 commits/s through HAProxy, in alternating periods of 30 s:
 
-| p50; p99 in ms | Before the pauses | With them, 30 s | After | Ratio of the p99 |
-|---|---|---|---|---|
-| Queries | 13; 35 | 18; 57 | 14; 42 | 1.5 |
-| Commits | 25; 39 | 34; 117 | 26; 46 | 2.7 |
+| p50; p99 in ms | Without pauses | With them | Ratio of the p99 |
+|---|---|---|---|
+| Queries | 12; 29 and 11; 26 | 13; 42 and 14; 45 | 1.4 and 1.7 |
+| Commits | 27; 40 and 27; 40 | 31; 61 and 33; 65 | 1.5 and 1.6 |
 
-The three slow nodes had a weight of 1%. The commits' p99 was 53 to 85 ms in 30 of 33 seconds; one stall of 240 ms had no event in the logs, and other programs shared the cores.
+On a machine that other programs shared, the ratios had been 1.5 and 2.7, the latter from one stall of 240 ms.
+
+Then the leader's zone was killed for 15 s. 42 requests failed, all sent in the second of the kill, and the next second's p99 was normal. While its 7 nodes restarted on the same cores, in 7.2 s,
+one second had three times the usual p99, and the others at most 2.4 times.
 
 ## What failed
 
