@@ -59,10 +59,12 @@ public final class TextPlanner {
               text, computeMatchLimit(plan, rowCount), bindings, search, snapshot.getAsLong());
         }
       }
-      ValueSearch values = ValueSearch.findSearch(quad);
       // The cost of a plan omits the decoding of minted values, so any scan of them counts.
+      if (plan.totalCost() < Math.min(MIN_PLAN_NANOS, (double) rowCount * Costs.SCAN_ROW)) {
+        continue;
+      }
+      ValueSearch values = ValueSearch.findSearch(quad);
       if (values != null
-          && plan.totalCost() >= Math.min(MIN_PLAN_NANOS, (double) rowCount * Costs.SCAN_ROW)
           && !bindings.textCandidates().containsKey(values.getIndex())
           && canSeekTerms(quad, values.first().slot(), bindings)
           && hasMintedValues(plan.inputs().estimates().get(index), plans, bindings)) {
