@@ -50,3 +50,24 @@ One sender with 40 calls of 400 KB in flight, on a loopback interface limited to
 | 1 | 336; 4.3; 6 to 15 | 297 to 305; 3.0; 5 |
 
 So the exchanges of long queries no longer need their limit of 62 MB/s.
+
+## At full size
+
+One run each through HAProxy, p50; p99 of the worst 10 s in ms. The hosts withheld 6%, 3% and 3% of the median machine's demand.
+
+| Build | Queries in the working day | Two bare round trips while the night is parsed, p99 |
+|---|---|---|
+| f23e3c3e, 12 billion | 20; 200 | 33 to 51 |
+| c4fd8ed8, 10 billion: separate queues inside the node | 14; 98 | 23 to 39 |
+| 2a98c031, 12 billion: also this window | **13; 60** | 18 to 30 |
+
+The last step is not the window's alone. That build also has [shorter stalls of the JVM](jvm-options.md#stalls-beside-large-joins) and fewer read rounds, and its loaders compress their text.
+In the second run, both peaks of the p99, at 130 and 160 ms, fell in the seconds in which the machines sent most, which was mainly that text.
+
+## What remains
+
+- The constants come from 10 machines and from the model. The current `BulkInterference` compares windows and buffer sizes with 40 connections per machine, and has not run on separate machines.
+- Bodies of HTTP requests and responses, such as a loader's parts or a large result, are outside the window.
+- A small bulk request waits behind a large frame to the same peer. Chunks could carry a frame's ID, and interleave.
+- `LONG_READ` calls are not hedged, although the terms of a result take a replica only 0.2 ms. `ShardedRead` could judge a batch by its part per node.
+- A node without clients still sets its background work no budget, however busy its peers are. `BulkWindow` has the signal for that.

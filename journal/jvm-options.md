@@ -142,15 +142,20 @@ One node with `--memory 8g` on 4 busy cores; the start twice each, and the rest 
 `HeapPages` maps the heap's file a second time, read-only, and asks for `MADV_COLLAPSE` 2 MiB at a time. That took 2.3 s beside the start, and all 6,200 MiB became huge pages.
 So the heap starts small, and its growth meets no first touch. We expected huge pages to save a tenth of the CPU time too, but two runs of one build differed by more than that.
 
+At full size a restart took 4.0 to 9.3 s until `/health` answered, with a median of 6.2, against 7.9 to 17.5 before. The pages took 8 to 22 s there, and on fresh machines up to 47.
+A heap above a quarter of the machine, which is the default, still starts with 4 GiB that the JVM allocates, because ZGC would otherwise return them.
+
 An AOT cache saved another 1.1 s (three alternating starts), for 62 MB and 12 s in each build. It was not added. Initializing Jena beside the network's setup saves 0.05 to 0.25 s.
 
 ## Stalls beside large joins
 
 The logs of three storage nodes at full size had safepoints of 0.6 ms at the median. But while large joins ran:
 
-| Stall | Evidence | Change, not yet measured by itself |
+| Stall | Evidence | Change |
 |---|---|---|
 | Reaching a safepoint took 25 to 142 ms | 13 and 23 times in 6 minutes on two nodes, and never on the third | Probably copies of large arrays, and page faults in spill files. `ArrayPool` copies in steps |
 | Allocations stalled for up to 680 ms | The heap was 99% full for 2 s: ZGC began its cycles at 95%, and a major one took 1.5 to 3 s on two threads | A soft limit of 85%, and up to half of the cores for the collector |
 
-That may be the one node of an earlier run that had a p99 of 465 ms for 30 s. The first `JFR.start` does the same to a node, because it discards the compiled code.
+Such stalls may explain the one node of an earlier run that had a p99 of 465 ms for 30 s. The first `JFR.start` does the same to a node, because it discards the compiled code.
+
+In the next run, whose joins also spilled less, two such nodes had no allocation stall, and no safepoint above 25 ms, during the large joins and the working day.

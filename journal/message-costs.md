@@ -91,3 +91,7 @@ The peak of 43,000 queries/s was the drivers' limit. Their machines had one idle
 Pure acknowledgements were a quarter of all segments on 21 local nodes. Linux acknowledges every second small segment when it is read, whatever `TCP_QUICKACK` says.
 On one connection with 60 or 400 messages a second, a quarter of them calls, there were 0.56 and 0.43 acknowledgements per message, and 0.51 and 0.43 with that option off; BBR and Cubic were equal.
 Only traffic in the other direction saves more, by our estimate 2.5% of a query's CPU time. In profiles of the peak, reads themselves were 70% of the interactive threads' Java time. So fewer messages are what remains.
+
+On that interface, a query at the peak of 54,000/s took 18 packets.
+
+On three nodes, 0.5.0 and 0.6.0 ran at once under the fixed mix. Per query, the request threads took 277 and 316 µs, the HTTP threads 95 and 95, and the interactive threads 61 and 59. So the loss of 5 to 11% there is in the execution.

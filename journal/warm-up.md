@@ -76,3 +76,8 @@ handshake runs on the event loop. HTTPS now uses BoringSSL, except with RSASSA-P
 |---|---|---|---|---|
 | JDK | 32, 30 | 12, 12 | 8.5, 7.6 | 0.043, 0.044 |
 | BoringSSL | 9.7, 9.1 | 2.7, 2.5 | 1.1, 1.0 | 0.037, 0.039 |
+
+That did not remove the first second's delay at full size: the p99 of the first 10 s was still 328 ms. Our guess was wrong, and the cause is the cold driver. Three drivers began up to 0.4 s apart,
+and each got no answer for its own first 230 to 310 ms, also while another was being served. To measure the cluster alone, `bench` would have to draw, send and check queries against a stub first.
+
+When the leader's zone was killed and restarted in that run, all failed requests had been sent in the second of the kill. From 2 s later, the worst second's p99 was 57 ms for queries and 85 for commits, against 24 and 27 before.
