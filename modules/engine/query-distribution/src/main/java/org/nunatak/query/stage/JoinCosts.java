@@ -69,6 +69,9 @@ record JoinCosts(
   /** Sorting a received row, and merging it with an index. */
   private static final double SORTED_KEY_COST = 40;
 
+  /** Partitioning a received row, and dropping it by the bitmap of an {@code EdgeFilter}. */
+  private static final double FILTERED_KEY_COST = 20;
+
   /** A scan by subject also reads the statements outside a key range. */
   private static final double KEY_RANGE_FACTOR = 2;
 
@@ -369,12 +372,17 @@ record JoinCosts(
         0);
   }
 
-  /** The input is sorted, and merged with a scan of the pattern unless its keys are sparse. */
-  static Work estimateOwnerLookup(Sizes sizes) {
+  /**
+   * The input is sorted, and merged with a scan of the pattern unless its keys are sparse. With a
+   * {@code keyCount} of 2, rows without a match are dropped before the sort.
+   */
+  static Work estimateOwnerLookup(Sizes sizes, int keyCount) {
+    boolean isFiltered = keyCount == 2 && 2 * sizes.outputRowCount < sizes.inputRowCount;
+
     return new Work(
         Math.min(
                 sizes.inputRowCount * Costs.SEEK,
-                sizes.inputRowCount * SORTED_KEY_COST
+                sizes.inputRowCount * (isFiltered ? FILTERED_KEY_COST : SORTED_KEY_COST)
                     + sizes.tableRowCount * SUBJECT_SCAN_COST * STATEMENTS_PER_SUBJECT)
             + sizes.outputRowCount * OUTPUT_COST,
         0);

@@ -441,7 +441,7 @@ final class JoinPlacer {
       Work remote = costs.estimateRemoteLookup(sizes, nodeCount, ownerCount);
       methods.add(new Method(remote.estimateTime(nodeCount), remote, null, null));
       if (owner != null && site.isSlotVisible(owner.slot()) && builder.canProbeBy(owner.slot())) {
-        Work local = JoinCosts.estimateOwnerLookup(sizes);
+        Work local = JoinCosts.estimateOwnerLookup(sizes, join.getSharedSlots().toArray().length);
         methods.add(
             new Method(
                 estimateMove(builder, owner, ownerCount) + local.estimateTime(ownerCount),
