@@ -44,6 +44,27 @@ Six local nodes without replicas, `generate --compact` with 120 million triples,
 | `large-negation` | 0.35 | 0.31 | 0.22 |
 | `large-triangles` | 6.0, 6.3 | 4.6 | 3.6 |
 
+### At full size
+
+One run of 2a98c031, which lacks `EdgeFilter`, with 12 billion triples and no wrong answer. The earlier run had 10 billion. **Both targets are still missed:** 3.0 s alone against 0.8, with 63% of the cores idle, and 5.7 s in the day against 2.
+
+| Shape | Alone, s | CPU s ÷ cores | Busiest node ÷ mean | Median in the day, s |
+|---|---|---|---|---|
+| `large-star` | 4.0 | 1.6 | 1.8 | 6.4 |
+| `large-chain` | 4.5 | 1.6 | 1.5 | 8.4 |
+| `large-subqueries` | 1.5 | 0.6 | 1.7 | 3.6 |
+| `large-text` | 3.3 | 1.6 | 1.6 | 7.4 |
+| `large-top-k` | 1.4 | 0.4 | 2.4 | 2.2 |
+| `large-negation` | 1.0 | 0.4 | 1.8 | 2.8 |
+| `large-triangles` | 8.5 | 2.7 | 2.4 | 21.1 |
+| `large-result` | 5.3 | 0.9 | 1.7 | 5.9 |
+
+- The triangles closed by a hash table of all citations, which took 5.3 s and spilled 5 GB. The model had rated it about equal to a lookup. It now counts `EdgeFilter`, which changed only this plan in a scaled-down model.
+- During the load, two overlapping triangles took 45 and 49 s. About nine nodes hold the citations. They used 7.3 of their 8 cores, of which stages got under 3, while other nodes used about half.
+- **One `large-subqueries` took 56 s, for an unknown reason.** It ended within a second of the load. A reserved node had delegated it, probably to one of those nine. Slow queries now log their stages.
+  That delegate also polled no node, so it cannot have known which ones were reserved.
+- The star's last stage waits for its 3.9 GB during three quarters of its task time.
+
 ### One node against DuckDB
 
 50 million triples, four threads, warm, CPU seconds as medians of three (DuckDB: five) runs. DuckDB has one sorted table per predicate, with integer keys and inline values. One value of each answer was compared.
@@ -71,7 +92,7 @@ The second start after the changes ran under a profiler. Scans of all predicates
 
 The gains are estimates from profiles.
 
-1. **Placement.** The busiest node still has two to three times the mean. Stripes even that out, but cost short queries messages, so they are off.
+1. **Placement.** The busiest node still has 1.5 to 2.4 times the mean. Stripes even that out, but cost short queries messages, so they are off.
 2. **Triangles, twofold.** A signature of the first paper's edges in each row would drop most candidates before their exchange. It needs a spare column, so the logical plan must provide it.
 3. **The star, 1.7 times.** Its assays would fit a broadcast table indexed by their dense IDs. A table that just misses the heap limit would then be much slower than one that fits.
 4. **A star's predicates in one pass**: 1.6 times on the scans alone.

@@ -49,6 +49,7 @@ final class FragmentRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(FragmentRunner.class);
   private static final int MAX_FAILURE_COUNT = 3;
   private static final long FIRST_POLL_TIMEOUT_MILLIS = 100;
+  private static final long MIN_LOGGED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** In a larger cluster the log leader neither runs nor coordinates tasks. */
   static final int MAX_NODE_COUNT_WITH_LEADER = 8;
@@ -203,7 +204,27 @@ final class FragmentRunner {
         execution,
         memory,
         PageFetcher.choosePageWordCount(gateway),
-        runs -> acceptStages(runs, context));
+        runs -> {
+          acceptStages(runs, context);
+          logSlowStages(runs, nodes, System.nanoTime() - startNanos);
+        });
+  }
+
+  private static void logSlowStages(List<StageRun> runs, List<Peer> nodes, long elapsedNanos) {
+    if (elapsedNanos < MIN_LOGGED_NANOS) {
+      return;
+    }
+    for (StageRun run : runs) {
+      if (run.isStarted()) {
+        StageReport report = run.createReport(nodes::get);
+        LOGGER.info(
+            "stage {} of a distributed query that took {} ms: {}; last node {}",
+            run.stageIndex,
+            TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+            report.formatReport(),
+            report.formatLastNode());
+      }
+    }
   }
 
   /** Read copies keep few snapshots, so their refusal of an old one is no fault. */

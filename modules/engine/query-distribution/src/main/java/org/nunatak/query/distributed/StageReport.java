@@ -53,6 +53,16 @@ public record StageReport(
     return sumLoads().usage.processedRowCount();
   }
 
+  String formatLastNode() {
+    return loadsByNode.entrySet().stream()
+        .max(Comparator.comparingLong(node -> node.getValue().endNanos))
+        .map(node ->
+            "%s:%d, %s"
+                .formatted(
+                    node.getKey().host(), node.getKey().port(), node.getValue().formatLoad()))
+        .orElse("none");
+  }
+
   /** Returns the text for an analyzed plan. */
   public String formatReport() {
     return String.format(
