@@ -61,6 +61,9 @@ record JoinCosts(
   /** The memory of a row with two keys, doubled because pieces differ in size. */
   private static final double DIVIDED_TABLE_BYTES_PER_ROW = 2 * 128;
 
+  /** The input of lookups gets a quarter of the limit. Doubled because pieces differ in size. */
+  private static final double SORTED_BYTES_PER_VALUE = 2 * 4 * Long.BYTES;
+
   private static final double MAX_INLINE_VALUE_COUNT = 300_000;
 
   /** Per statement of any predicate, in a scan by subject. */
@@ -238,6 +241,14 @@ record JoinCosts(
   /** Returns the pieces among which tables of {@code rowCount} rows need not spill. */
   double countPiecesForMemory(double rowCount) {
     return rowCount * DIVIDED_TABLE_BYTES_PER_ROW / heapByteLimit;
+  }
+
+  /**
+   * Returns the pieces that each sort their part of {@code valueCount} values at once. Each further
+   * wave of a piece would scan the keys of its lookups again.
+   */
+  double countPiecesForSorting(double valueCount) {
+    return valueCount * SORTED_BYTES_PER_VALUE / heapByteLimit;
   }
 
   /** Returns the work of creating, sending and merging {@code rowCount} partial results. */

@@ -666,7 +666,12 @@ final class StageBuilder {
         isUnknown ? Double.MAX_VALUE : work.dividedNanos() / JoinCosts.ROW_COST,
         (int) countHashNodes(),
         Math.max(
-            costs.countPiecesForMemory(heldRowCount + groupedRowCount),
+            Math.max(
+                costs.countPiecesForMemory(heldRowCount + groupedRowCount),
+                source == null || ownerLookups.isEmpty()
+                    ? 0
+                    : costs.countPiecesForSorting(
+                        source.getEstimatedRowCount() * source.getLiveSlots().length)),
             isUnknown
                 ? UNKNOWN_PIECES_PER_NODE * costs.shape().nodeCount()
                 : JoinCosts.countPieces(taskWork, nodeCount, pieceNanos, pulledInputs)),
