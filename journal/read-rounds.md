@@ -23,6 +23,9 @@ So the small cluster had little to remove. The rest appeared only at full size:
 - Hedges were 8% of the fetch calls, and 0.4% to 0.5% of the queries ran twice.
 - Guessed plans searched the text index, for 0.03 to 0.05 rounds. They no longer do.
 
+With 12 billion triples on 48 machines (2a98c031, one run), a query of the working day then took 2.39 rounds and 7.1 calls, with a p50 of 12.9 ms and a worst p99 of 60.
+Of those, fetches were 1.62 and 5.3, constants 0.41 and 0.5, and `lexicon.getTerms` 0.30 and 1.0. At the peak it cost 2.9 ms of CPU time, against 3.6 before.
+
 ## Limits
 
 The same cluster, with the width up to which [replicas forward](fetch-tree.md#width) set to each extreme. One run each.
