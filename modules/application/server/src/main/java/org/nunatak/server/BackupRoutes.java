@@ -154,11 +154,14 @@ record BackupRoutes(AdminRoutes admin, BackupService service) {
         AdminRoutes.SCAN_BYTES,
         (exchange, _) -> {
           AdminRoutes.refuseIdempotencyKey(exchange);
-          String location = exchange.getParameters().getRequired("location");
-          // The location of a load may be a file, which the start of the job checks. Its body has
-          // assertions.
-          if (!kind.equals("load")) {
+          // The body of a load has assertions, and its location may be a file, which its start
+          // checks.
+          boolean isLoad = kind.equals("load");
+          if (!isLoad) {
             exchange.requireEmptyBody();
+          }
+          String location = exchange.getParameters().getRequired("location");
+          if (!isLoad) {
             service.checkLocation(location);
           }
           LoggingEventBuilder event =

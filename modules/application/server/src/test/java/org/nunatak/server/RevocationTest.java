@@ -41,16 +41,26 @@ class RevocationTest {
   /** What a route needs in order to read its body. */
   private static final Map<String, Input> INPUTS =
       Map.of(
-          "POST /sparql", new Input("", "application/sparql-query", "ASK {}"),
-          "POST /update", new Input("", "application/sparql-update", "DROP ALL"),
-          "POST /patch", new Input("", "application/rdf-patch", "A " + TRIPLE),
-          "PUT /data", new Input("?graph=urn:g", "text/turtle", TRIPLE),
-          "POST /data", new Input("?graph=urn:g", "text/turtle", TRIPLE),
-          "PUT /data/g", new Input("", "text/turtle", TRIPLE),
-          "POST /data/g", new Input("", "text/turtle", TRIPLE),
-          "PUT /roles", new Input("?name=late", "application/json", "{}"),
+          "POST /sparql",
+          new Input("", "application/sparql-query", "ASK {}"),
+          "POST /update",
+          new Input("", "application/sparql-update", "DROP ALL"),
+          "POST /patch",
+          new Input("", "application/rdf-patch", "A " + TRIPLE),
+          "PUT /data",
+          new Input("?graph=urn:g", "text/turtle", TRIPLE),
+          "POST /data",
+          new Input("?graph=urn:g", "text/turtle", TRIPLE),
+          "PUT /data/g",
+          new Input("", "text/turtle", TRIPLE),
+          "POST /data/g",
+          new Input("", "text/turtle", TRIPLE),
+          "PUT /roles",
+          new Input("?name=late", "application/json", "{}"),
+          "POST /jobs/load",
+          new Input("?location=/input", "application/sparql-query", "ASK {}"),
           "POST /restore",
-              new Input("?backup-timestamp=1&graph=urn:g", "application/octet-stream", ""));
+          new Input("?backup-timestamp=1&graph=urn:g", "application/octet-stream", ""));
 
   private record Input(String queryString, String mediaType, String body) {}
 
