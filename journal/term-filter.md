@@ -30,7 +30,8 @@ completes, as it does any lookup. If the filter may have a term, the leader trie
 That refusal costs a round trip, so the gateway predicts it. It keeps a score for each role of a term: predicate, column, and added or retracted. Terms of added statements start as new, and those of retracted ones as old.
 A role that fails one time in five is looked up first.
 
-The filter takes 12 bits per term and a quarter for growth. With less heap it goes down to 8 bits, and below that the leader has none, which its heartbeats say. So 6 GB of heap cover 2.5 billion terms.
+The filter takes 12 bits per term and a quarter for growth. With less heap it goes down to 8 bits, and below that the leader has none, which its heartbeats say. So 6.5 GB of heap cover 2.4 billion terms.
+The limit was half of the heap until a new leader at full size reached it, and had 1 MB left for requests. It is three eighths now.
 A filter that is full is read again from the start. Meanwhile, and after an election, commits look up everything.
 
 The first version used Guava's filter. On 48 machines with 12 billion triples it was incomplete 8 minutes after the load, and took 80% of the voters' CPU samples.

@@ -65,10 +65,13 @@ public final class TermFilterBuilder {
 
   private static final double GROWTH_FACTOR = 1.25;
 
-  /** A dedicated voter has no memtables and no lexicon of its own. */
-  private static final int DEDICATED_HEAP_DIVISOR = 2;
+  /**
+   * A dedicated voter has no memtables and no lexicon of its own. The filter displaces the memory
+   * for requests, which is half of the heap, so it must stay well below that.
+   */
+  private static final double DEDICATED_HEAP_SHARE = 0.375;
 
-  private static final int HEAP_DIVISOR = 16;
+  private static final double HEAP_SHARE = 1.0 / 16;
   private static final long NO_POSITION = -1;
 
   /** Asks for the hashes of each shard from an index on. */
@@ -258,11 +261,12 @@ public final class TermFilterBuilder {
   }
 
   private long getShardByteLimit() {
-    int divisor =
+    double share =
         context.getState().isDedicatedVoter(context.self().nodeId())
-            ? DEDICATED_HEAP_DIVISOR
-            : HEAP_DIVISOR;
-    return context.environment().getMemory().getHeapBytes() / divisor / TermIds.SHARD_COUNT;
+            ? DEDICATED_HEAP_SHARE
+            : HEAP_SHARE;
+    return (long)
+        ((double) context.environment().getMemory().getHeapBytes() * share / TermIds.SHARD_COUNT);
   }
 
   private static long countBytes(long termCount, int bitsPerTerm) {
