@@ -19,7 +19,7 @@ Their CPU time on all cores already exceeded the target, and the reports did not
 |---|---|
 | A scan of one predicate marks its rows in a bitmap, and decodes only those (`RowSelection`) | It had listed the rows and gathered each value by a select |
 | A lookup merges with such a scan up to 192 statements per key, and matches dense keys by their offsets (`MergingReader`, `OffsetIndex`) | A seek per key costs more than skipping the other predicates |
-| A task partitions its whole input by key range before its lookups (`KeyRangeBuffer`) | Each page of input was sorted alone, so the keys of a batch were too sparse to merge. Input above a quarter of the heap limit is processed in waves |
+| A task partitions its whole input by key range before its lookups (`KeyRangeBuffer`) | Each page of input was sorted alone, so the keys of a batch were too sparse to merge. Input above a quarter of the heap limit is processed in waves, which more pieces should prevent |
 | A scan stage with an oversized table is split by the table's senders (`Division.BY_TABLE`) | It repeats the scan, which is cheaper than a spill. Only inner joins outside nested operators qualify |
 | A bitmap of the edges' hashes precedes the lookup that closes a cycle (`EdgeFilter`) | Few candidates match. About 15% of the last stage of the triangles |
 | Exchanged columns may have a dictionary or a stride, in blocks up to four times larger | The star's decimals take 13 instead of 26 bits |
@@ -61,6 +61,7 @@ One run of 2a98c031, which lacks `EdgeFilter`, with 12 billion triples and no wr
 
 - The triangles closed by a hash table of all citations, which took 5.3 s and spilled 5 GB. The model had rated it about equal to a lookup. It now counts `EdgeFilter`, which changed only this plan in a scaled-down model.
 - During the load, two overlapping triangles took 45 and 49 s. About nine nodes hold the citations. They used 7.3 of their 8 cores, of which stages got under 3, while other nodes used about half.
+- In two later days on that cluster, after an outage and with fuller disks, **the triangles had medians of 57 and 60 s, with timeouts.** The lookup, which spills no table, has not been timed there.
 - **One `large-subqueries` took 56 s, for an unknown reason.** It ended within a second of the load. A reserved node had delegated it, probably to one of those nine. Slow queries now log their stages.
   That delegate also polled no node, so it cannot have known which ones were reserved.
 - The star's last stage waits for its 3.9 GB during three quarters of its task time.
