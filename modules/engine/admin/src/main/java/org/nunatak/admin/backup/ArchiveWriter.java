@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,10 @@ final class ArchiveWriter {
           "a restore has changed the cluster's timestamps since backup %d; start the archive again"
               .formatted(backupNumber));
     }
-    checkSeal(store);
+    // The first round after an outage may take long, and writes must stop before it.
+    if (hasReadableSeal(store)) {
+      checkSeal(store);
+    }
     monitor = new ArchiveMonitor(store, archiveId, recordCount);
     last =
         recordCount > 0
@@ -174,12 +178,25 @@ final class ArchiveWriter {
 
   /** Ends the cluster's writes and this job if a standby has stored the next record. */
   private void checkSeal(ObjectStore store) {
-    ArchiveRecord.FORMAT
-        .findValue(store, new ArchiveRecord.Id(archiveId, recordCount).getObjectName())
-        .filter(record -> record.successorClusterId() != 0)
+    findSeal(store)
         .ifPresent(seal -> {
           throw ArchiveSeal.fenceCluster(reads.getGateway(), seal, job.getHeldPosition());
         });
+  }
+
+  private boolean hasReadableSeal(ObjectStore store) {
+    try {
+      return findSeal(store).isPresent();
+    } catch (StoreException _) {
+      // The round accesses the same record, and reports the failure.
+      return false;
+    }
+  }
+
+  private Optional<ArchiveRecord> findSeal(ObjectStore store) {
+    return ArchiveRecord.FORMAT
+        .findValue(store, new ArchiveRecord.Id(archiveId, recordCount).getObjectName())
+        .filter(record -> record.successorClusterId() != 0);
   }
 
   private ArchiveRecord createRecord(ObjectStore store, long afterPosition) {
