@@ -206,7 +206,7 @@ final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private static void printResult(
+  private void printResult(
       BulkLoad.Result result, @Nullable ChangeReport changes, long startNanos) {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     // One write keeps the lines of loaders that share a terminal apart.
@@ -225,7 +225,7 @@ final class LoadCommand implements Callable<Integer> {
           "Replaced %,d graph(s) that had %,d statements%n",
           result.replacedGraphCount(),
           result.earlierStatementCount());
-      if (changes != null || result.earlierStatementCount() == 0) {
+      if (changes != null || (group == null && result.earlierStatementCount() == 0)) {
         System.out.printf(
             Locale.ROOT,
             "Retracted %,d statements that the input lacks%n",

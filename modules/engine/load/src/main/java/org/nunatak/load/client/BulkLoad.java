@@ -22,7 +22,7 @@ public final class BulkLoad implements AutoCloseable {
    * @param timestamp 0 if the load is held
    * @param heldLoadId 0 unless the load is held
    * @param changes those of the whole commit, if it has replaced a graph that may have had
-   *     statements, and a node could tell
+   *     statements, no loader with a lower shard has replaced one, and a node could tell
    */
   public record Result(
       long timestamp,

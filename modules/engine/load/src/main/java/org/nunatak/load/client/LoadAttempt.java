@@ -95,6 +95,7 @@ final class LoadAttempt implements AutoCloseable {
   private final Set<RemoteSession> historySources = new HashSet<>();
 
   private int replacedGraphCount;
+  private boolean isFirstReplacer;
   private long earlierStatementCount;
   private final List<LoadConnection> preferredNodes;
   private volatile Phase phase = Phase.PARSING;
@@ -195,8 +196,11 @@ final class LoadAttempt implements AutoCloseable {
     phase = Phase.COMMITTING;
     long timestamp = group.awaitCommit(stagedData);
     boolean isHeld = timestamp == LeaderMethods.LOAD_HELD;
-    boolean mayRetract =
-        replacedGraphCount > 0 && (earlierStatementCount > 0 || options.getLoaderCount() > 1);
+    // Each count reads all rows of the commit, so only one loader of a group requests it.
+    boolean countsChanges =
+        isFirstReplacer
+            && replacedGraphCount > 0
+            && (earlierStatementCount > 0 || options.getLoaderCount() > 1);
     return new Result(
         isHeld ? 0 : timestamp,
         isHeld ? group.getLoadId() : 0,
@@ -205,7 +209,7 @@ final class LoadAttempt implements AutoCloseable {
         documents.size(),
         replacedGraphCount,
         earlierStatementCount,
-        mayRetract && !isHeld ? countChanges(timestamp) : null);
+        countsChanges && !isHeld ? countChanges(timestamp) : null);
   }
 
   /** Returns null if no node can tell. */
@@ -466,7 +470,7 @@ final class LoadAttempt implements AutoCloseable {
 
   private void retractGraphs(long[] graphIds) throws InterruptedException {
     long snapshot = 0;
-    boolean matchesBlankNodes = true;
+    isFirstReplacer = true;
     Membership membership = options.membership();
     if (membership != null && membership.count() > 1) {
       // The retractions of all loaders are validated against one snapshot.
@@ -475,7 +479,7 @@ final class LoadAttempt implements AutoCloseable {
       phase = Phase.PREPARING;
       GroupState state = group.awaitParsedState();
       snapshot = state.baseSnapshot();
-      matchesBlankNodes = state.matchingShard() == membership.index();
+      isFirstReplacer = state.matchingShard() == membership.index();
     }
     RemoteSession session = sessions.acquireSession(0);
     if (!hasCurrentOffset(session)) {
@@ -499,7 +503,7 @@ final class LoadAttempt implements AutoCloseable {
                   new GraphRetraction(session.getSessionId(), batch, snapshot)),
               0L);
     }
-    sendBlankQuads(session, matchesBlankNodes);
+    sendBlankQuads(session, /* matchesBlankNodes= */ isFirstReplacer);
     sessions.setSoleBusySession(null);
   }
 

@@ -494,9 +494,8 @@ class LoadFaultTest {
         startLoader(
             1, new Membership("night", 1, 2), true, openText("<u:s> <u:p> <u:new> <u:g1> .")));
 
-    for (Future<BulkLoad.Result> result : results) {
-      assertThat(result.get().changes().retracted()).isEqualTo(3);
-    }
+    assertThat(results.getFirst().get().changes().retracted()).isEqualTo(3);
+    assertThat(results.getLast().get().changes()).isNull();
     assertThat(cluster.readGraph(2, "u:g1")).containsExactly("<u:s> <u:p> <u:new>");
   }
 }
