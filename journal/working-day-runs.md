@@ -88,3 +88,41 @@ The build was 05ad1b1d, the machines had 4 cores, and the median host withheld 1
 
 - Commits took 35 to 39 ms at the median, of which delivery had 16 to 18. The load took 131 s, with half of the cores idle. Large joins alone took 1.45 s.
 - The working day is void: the host of one driver withheld half of its demand, and that driver fell 19 s behind while the nodes took 40 to 80 ms per commit.
+
+## 12 billion triples, with one read path (2a98c031)
+
+**Question.** With the changes that the profiles suggested, which targets does the working day meet, and does a replacement of a release work at this size?
+
+The hosts were quiet (1 to 5% withheld).
+
+| Step | Result |
+|---|---|
+| The load | 378 s and 6.0 us per triple, with a third of the cores idle. Half; 90%; all nodes finished parsing at 252; 268; 270 s, and merging at 355; 362; 370. The fullest disk kept 2.6 GB |
+| The working day | Queries 12.9; 60. Commits 23.9; 119. The night took 77 s. Two bare round trips took 5.0; 16.5 |
+| Large joins alone; in the day | 3.0 s; 5.7 s. The triangles took up to 49 s, on the 9 nodes that hold their predicate. One join of subqueries took 56 s, and we do not know why |
+| Peaks | 54,000 queries/s; 23,200 commits/s |
+| A zone is killed and restarted | Queries 171, commits 418. The 162 failures were all sent in the second of the kill. Restarts took 4.0 to 9.3 s |
+| A second night, with requests to random nodes, two minutes after that | Queries 13.4; 78. The night took 194 s, although its merge ended at 105 s |
+
+In that second night, 17 queries and 5 commits failed, because the new leader's [filter of terms](term-filter.md) had taken the memory for requests. Seven large joins timed out.
+**A replacement of that night, with 1% changed, failed for disk space** after 110 s: the disks had 3.3 GB free. So its time at this size is unknown.
+
+## Subject stripes (2a98c031)
+
+**Question.** Large joins saturate the few nodes that hold a predicate. Does `--subject-stripes 6` gain them more than it costs short queries? Both runs used the same machines.
+
+| | Without | With stripes |
+|---|---|---|
+| Working day: queries | 12.9; 60 | 14.5; 77 |
+| Their calls; read rounds | 7.1; 2.4 | 9.4; 2.4 |
+| Working day: commits | 23.9; 119 | 23.0; 183 |
+| Large joins alone; in the day; the slowest | 3.0 s; 5.7; 56 | 2.4 s; 4.2; 26 |
+| The night | 77 s | 131 s |
+| The load | 378 s | 364 s |
+| Peak queries/s | 54,000 | 53,000 |
+
+Stripes make large joins a quarter faster, and the queries' p99, which is the main job's number, a quarter slower. **They stay off by default.**
+
+## 12 billion triples, with the filtered closing lookup
+
+**Question.** Do the triangles gain from their new plan, and does parsing end sooner if its threads yield to lookups in the lexicon?
