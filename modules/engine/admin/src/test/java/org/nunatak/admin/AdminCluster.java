@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -46,11 +47,12 @@ import org.nunatak.protocol.LeaderMethods;
 import org.nunatak.query.table.ArrayPool;
 import org.nunatak.query.table.MemoryLimits;
 import org.nunatak.query.table.QueryMemory;
+import org.nunatak.rpc.RpcMethod;
+import org.nunatak.rpc.Transport;
 import org.nunatak.runtime.Codecs;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.Disk;
 import org.nunatak.runtime.FileDisk;
-import org.nunatak.runtime.WorkClass;
 import org.nunatak.storage.key.IndexOrder;
 import org.nunatak.term.TermBatch;
 
@@ -69,6 +71,9 @@ final class AdminCluster implements AutoCloseable {
 
   /** Runs on each thread of the administration services that reads or changes the roles. */
   volatile Runnable accessListener = () -> {};
+
+  /** The names of the RPC methods that loads and administration services have called. */
+  final Set<String> calledMethods = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
   private final Path backupRoot;
@@ -188,8 +193,21 @@ final class AdminCluster implements AutoCloseable {
             timelineListener.run();
           } else if (method.getName().equals("getAccess")) {
             accessListener.run();
+          } else if (method.getName().equals("getTransport")) {
+            return observeTransport(gateway.getTransport());
           }
           return method.invoke(gateway, arguments);
+        });
+  }
+
+  private Transport observeTransport(Transport transport) {
+    return Reflection.newProxy(
+        Transport.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("call")) {
+            calledMethods.add(((RpcMethod<?, ?>) arguments[1]).name());
+          }
+          return method.invoke(transport, arguments);
         });
   }
 
@@ -226,15 +244,6 @@ final class AdminCluster implements AutoCloseable {
 
   BulkWriter createWriter() {
     return bulkWriters.getFirst().createWriter();
-  }
-
-  /** Returns the background work that the loads of a node have done. */
-  long getLoadWorkNanos(int index) {
-    return nodes
-        .getGateway(index)
-        .getBackgroundScheduler()
-        .getAccount(WorkClass.LOAD)
-        .getChargedNanos();
   }
 
   BackupService getBackupService() {

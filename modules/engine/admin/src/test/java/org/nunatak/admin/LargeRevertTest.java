@@ -41,7 +41,6 @@ class LargeRevertTest {
       expected.removeIf(line -> !selectsGraph || line.endsWith("<urn:graph> ."));
       earlierLines.removeIf(line -> selectsGraph && !line.endsWith("<urn:graph> ."));
       expected.addAll(earlierLines);
-      long workNanos = cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2);
 
       ChangeCounts counts =
           cluster
@@ -59,8 +58,7 @@ class LargeRevertTest {
       assertThat(counts.retractedCount()).isEqualTo((long) LOADED_SUBJECT_COUNT * quadsPerSubject);
       assertThat(counts.graphs()).hasSize(selectsGraph ? 1 : 2);
       assertThat(exportLines(cluster).equals(expected)).isTrue();
-      assertThat(cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2))
-          .isGreaterThan(workNanos);
+      assertThat(cluster.calledMethods).contains("load.scanSpans");
     }
   }
 
@@ -71,14 +69,12 @@ class LargeRevertTest {
       Set<String> earlierLines = exportLines(cluster);
       long load = cluster.loadText(AdminCluster.generateQuads(0, 20_000));
       Set<String> loadedLines = exportLines(cluster);
-      long workNanos = cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2);
 
       ChangeCounts undo = undoCommit(cluster, load);
       assertThat(undo.addedCount()).isZero();
       assertThat(undo.retractedCount()).isEqualTo(4 * 19_990);
       assertThat(exportLines(cluster)).isEqualTo(earlierLines);
-      assertThat(cluster.getLoadWorkNanos(1) + cluster.getLoadWorkNanos(2))
-          .isGreaterThan(workNanos);
+      assertThat(cluster.calledMethods).contains("load.scanSpans");
 
       ChangeCounts redo = undoCommit(cluster, undo.timestamp());
       assertThat(redo.addedCount()).isEqualTo(4 * 19_990);
