@@ -64,15 +64,24 @@ Another reader, on a machine with a load average of 50 to 300. The options were 
 | 4aab74af | 9 | Forced stages, and changes of the members | 15,110; 5,133 | 12; 210 | 0 |
 | 23a14cd8 | 9 | Held loads and the archive, on a starved machine | 24,934; 3,574 | 3; 0 | 0 |
 | 23a14cd8 | 9 | Refused connections | 11,872; 4,593 | 12; 0 | 0 |
+| b6551511 | 5 | Faults of disks, and restores under faults | 43,367; 15,586 | 21; 158 | 0 |
+| c6bff3ba | 3 + 3 | A standby under faults, and its promotion | 8,033; 1,917 | 20; 126 | 0 |
+| d94237de | 21 | Held loads, replacements, roles and undo; dedicated voters | 57,868; 22,243 | 17; 155 | 0 |
+| d94237de | 5 | The defaults, with forced stages and relays | 8,445; 2,451 | 6; 203 | 0 |
 
 **No run had a loss, a wrong read or a second ID.** They led to four [fixes](bugs/0.5.0.md): commit times that stood still, elections without end on slow disks, a cancelled job that was listed as running, and a crash of the loader.
 Two of those were no violations, and showed only in the logs and the responses, so read both. Starvation found what the injected faults had not.
 
 The rolling upgrade from 0.5.0 to 0d822836 passed on 9 nodes with read copies: 348,545 reads and 129,835 commits, and 40 replacements by the `load` commands of both releases in mixed, rolled back and finalized clusters.
+It passed again to c6bff3ba, which has only one read path, on 6 nodes with read copies: 156,719 reads and 59,046 commits.
+On 21 idle nodes, dedicated voters of 0.5.0 with storage nodes of 63215ae9, and the reverse, answered correctly through every node, also after a rollback and the finalization.
 
-On 4aab74af, 85 of 87 earlier scenarios on commits, loads, reads and stages passed. The other two could not inject their triggers: one waits for a replica's merge of a joined load, which the shuffle has replaced, and one looks for the holder of a profile. 24 new simulation seeds passed.
+On 4aab74af, 85 of 87 earlier scenarios on commits, loads, reads and stages passed. The other two could not inject their triggers: one waits for a replica's merge of a joined load, which the shuffle has replaced, and one looks for the holder of a profile. 24 new simulation seeds passed, and 40 more on b6551511.
 
 The proxy had a list of 60 methods, and over half of those in use were not in it. It now takes them from the nodes' metrics. The checker also compares a 403 with the other outcomes of its key.
+
+In an overloaded CI, a dozen tests failed because healthy nodes lost contact. No recent change explains that: on the same 4 cores beside 28 busy loops, 0d822836 had 9 elections and 8 refusals in two runs, and 6de777fd had 3 and 0.
+The likely cause is the kernel's autogroups, which give all of CI one share of the CPU, and each node of a `cluster start` beside it another.
 
 ## Tests that the redesigns had changed
 
@@ -92,3 +101,5 @@ The proxy had a list of 60 methods, and over half of those in use were not in it
 - `leader.submitRelayed` has never run in a recorded history, since Python clients reach about 300 commits/s. Nor have dedicated relays, which need 42 nodes.
 - The proxy is one Python thread. With 21 nodes or a starved machine, it causes outages itself.
 - Late responses: the proxy delays and repeats only requests.
+- `test_declared_copy` has failed under overload for an unknown reason. Four starved runs did not reproduce it.
+- The `rollback` fault does not sync its copy. That is the likely reason for an empty `cluster-version` after a later power loss of the same node, which the node reported and survived.
