@@ -181,7 +181,32 @@ One is an acknowledged revision that the final state lacks, which a conditional 
 
 **Question.** Which targets does 0.4.0 meet at the full rates? Spare relays, the smaller exchanges, the slower fills and the overlapped admission of terms have not run at this size.
 
-3eb8e120; [the manual](../docs/scale.md#2-billion-triples-on-200-machines) has the figures. Against the second run, the load fell from 257 to 163 s, and the peak of commits rose from 5,200 to 13,200/s.
+3eb8e120 with `--mix fixed`, 2 billion triples and six drivers. A latency is that of the worst driver: p50; p99 of the worst 10 s, in ms. No request failed, and no checked answer was wrong.
+
+The last column is the network's floor: two rounds of bare TCP messages
+during the same step, on the median machine, with the p99 of the whole step. On the idle cluster it was 7.7; 26.
+
+| Step | Seconds | Queries | Target | Commits | Target | Network |
+|---|---|---|---|---|---|---|
+| 4,000 queries/s and 2,000 commits/s, just after the load | 125 | 20.4; 700 | | 64.8; 5,702 | | 8.3; 33 |
+| Queries alone, while 18 nodes filled [read copies](../docs/read-copies.md) | 20 | **16.9; 66** | 10; 40 | | | 8.4; 32 |
+| Commits alone | 12 | | | 49.7; 151 | | 7.8; 27 |
+| Both, while 5 nodes filled them | 20 | 12.5; 50 | | 44.3; 92 | | 7.4; 26 |
+| The working day, with 1,998 commits/s | 60 | **13.1; 72** | 12; 60 | **59.4; 963** | 25; 75 | 8.6; 45 |
+| The same while the leader's zone is killed | 30 | 15.9; 238 | | 1,488/s, with a growing backlog | | 8.2; 58 |
+
+| Measure | Result | Target |
+|---|---|---|
+| Load of 2 billion triples | 163 s | 197 s, as in 0.3.0 |
+| Read copies settled after that load | **About 4 minutes** | 2 minutes |
+| Load of 35 million triples in the working day, until its commit | **369,000 triples/s** | 465,000, the rate of its input |
+| Analytic queries, geometric mean: alone, in their first 25 s; in the working day | **1,034**; 821 ms | 500 ms; 1 s |
+| The slowest analytic query of the working day | 2.3 s | 15 s |
+| Peak queries/s of 4,800 clients, while 66 nodes filled copies | **117,300** | 200,000 |
+| Peak commits/s of 2,400 clients | 13,200 | 10,000 |
+| Longest gap between commits when the leader's zone is killed | 809 ms | 1 s |
+
+Against the second run, the load fell from 257 to 163 s, and the peak of commits rose from 5,200 to 13,200/s.
 Two bare rounds took 7.4 to 8.6 ms, against 5.5 to 8.3. Both are single runs with many changes between them, so no gain can be attributed to one change.
 
 - **Commit latency did not improve in the working day.** Its means were 4.6 ms for the lookup and 45 for the submission, of which replication took 12 and delivery 25. No hop has been removed.
