@@ -60,7 +60,7 @@ The night's latency also owes much to the transport's window for bulk messages. 
 
 In µs per triple, the threads now take: lexicon searches 0.97, parsing 0.76, the text index 0.70, background 0.67, merging 0.51, sorting 0.46, pages 0.44, bulk messages 0.39, applying 0.24.
 Compilation takes the first 20 s. After that, 31% of the cores are idle during parsing, because every part needs every lexicon shard, and three or four slow machines answered in 54 to 65 ms against a median of 10.
-Their searches waited for a core behind parsers of equal priority, and the nodes did not count as slow. Parsers now run at a nice value of 19 in place of 15. **That change had no measurement when it was made.**
+Their searches waited for a core behind parsers of equal priority, and the nodes did not count as slow. With parsers at a nice value of 19 in place of 15, parsing ended at 257; 271; 271 s on the same machines, against 252; 268; 270. **That was no gain, and it is reverted.**
 
 ## Replacements at full size
 

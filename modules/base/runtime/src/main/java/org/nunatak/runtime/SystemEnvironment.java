@@ -89,7 +89,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     ioExecutor.prestartAllCoreThreads();
     backgroundExecutor = createPool("background-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
     bulkReadExecutor = createPool("bulk-read-", IO_THREAD_COUNT, ThreadClass.BACKGROUND);
-    bulkReadExecutor.prestartAllCoreThreads();
     copyExecutor = createPool("copy-", BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND);
     coldReadExecutor =
         createPool("cold-read-", ShortReadExecutor.THREAD_COUNT, ThreadClass.PROTOCOL);

@@ -56,12 +56,7 @@ public enum ThreadClass {
   /**
    * Never preempts another thread, and gets about a tenth of a core that it shares with a request.
    */
-  BACKGROUND(selectBackgroundPolicy(), 15, 3_000_000),
-  /**
-   * Parses the input of loads. On saturated cores it yields to the background work that the parsers
-   * of all other nodes wait for, such as lookups in the lexicon.
-   */
-  PARSER(selectBackgroundPolicy(), 19, 3_000_000);
+  BACKGROUND(selectBackgroundPolicy(), 15, 3_000_000);
 
   private final int policy;
   private final int niceValue;
@@ -76,8 +71,8 @@ public enum ThreadClass {
   /** Applies this class to the calling thread or, on a virtual thread, to its carrier. */
   @SuppressWarnings("ThreadPriorityCheck") // The priority is a mark that the transport reads.
   public void applyToCurrentThread() {
-    boolean isBackground = this == BACKGROUND || this == PARSER;
-    Thread.currentThread().setPriority(isBackground ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY);
+    Thread.currentThread()
+        .setPriority(this == BACKGROUND ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY);
     applyToThread(Linux.CURRENT_THREAD_ID);
   }
 

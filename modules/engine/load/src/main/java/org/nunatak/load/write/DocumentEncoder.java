@@ -29,7 +29,6 @@ import org.nunatak.protocol.Futures;
 import org.nunatak.protocol.RetryPolicy;
 import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
-import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.WorkClass;
 import org.nunatak.term.TermBatch;
 import org.nunatak.term.TermDictionary;
@@ -116,7 +115,7 @@ public final class DocumentEncoder {
     long cacheBytes =
         Math.clamp(
             memoryByteLimit / workerCount - WORKER_BUFFER_BYTES, MIN_CACHE_BYTES, MAX_CACHE_BYTES);
-    workers = LoadThreads.createPool("load-parse-", workerCount, ThreadClass.PARSER);
+    workers = LoadThreads.createPool("load-parse-", workerCount);
     encoders =
         ThreadLocal.withInitial(() -> new QuadEncoder(internBatcher::internTerms, cacheBytes));
     piecePermits = new Semaphore(workerCount, true);

@@ -14,11 +14,8 @@ public final class LoadThreads {
 
   /** Returns a pool whose threads end when idle, which frees their thread-local buffers. */
   public static ExecutorService createPool(String namePrefix, int threadCount) {
-    return createPool(namePrefix, threadCount, ThreadClass.BACKGROUND);
-  }
 
-  static ExecutorService createPool(String namePrefix, int threadCount, ThreadClass threadClass) {
     return ThreadPools.createElasticPool(
-        threadCount, IDLE_TIMEOUT, threadClass.createDaemonFactory(namePrefix));
+        threadCount, IDLE_TIMEOUT, ThreadClass.BACKGROUND.createDaemonFactory(namePrefix));
   }
 }
