@@ -27,7 +27,6 @@ import org.nunatak.runtime.Deadline;
 import org.nunatak.runtime.StoreException;
 import org.nunatak.runtime.ThreadClass;
 import org.nunatak.runtime.ThreadPools;
-import org.nunatak.runtime.memory.NodeMemory;
 import org.nunatak.storage.key.Key;
 
 /**
@@ -51,17 +50,15 @@ public final class AdminReads implements AutoCloseable {
   private final ExecutorService scanExecutor = createExecutor("admin-scan-", TERM_SCAN_COUNT);
 
   /** A check fills its queue, and some of its scans wait for lookups. */
-  private final ExecutorService checkExecutor =
-      createExecutor(
-          "admin-check-",
-          Math.clamp(
-              NodeMemory.getProcessHeapBytes() / HEAP_BYTES_PER_CHECK_THREAD, 2, 2 * CORE_COUNT));
+  private final ExecutorService checkExecutor;
 
   /** Separate from the scans, which wait for lookups. */
   private final ExecutorService lookupExecutor = createExecutor("admin-lookup-", TERM_SCAN_COUNT);
 
   AdminReads(Gateway gateway) {
     this.gateway = gateway;
+    long threadCount = gateway.getMemory().getHeapBytes() / HEAP_BYTES_PER_CHECK_THREAD;
+    checkExecutor = createExecutor("admin-check-", Math.clamp(threadCount, 2, 2 * CORE_COUNT));
   }
 
   /** Returns the timestamp by which clients know {@code position}. */
