@@ -299,29 +299,17 @@ class SharedStorageJobTest {
 
   @Test
   void theRetriesOfAnArchiveStoreItsChangesOnce() throws Exception {
-    long jobId = startJob(new JobRequest.Archive(location.toString(), position, 0));
-    JobStorage.awaitJob(jobs, jobId, _ -> hasRecord());
-    awaitArchived(jobId, position);
-    storage.unmount();
-    awaitProblem(jobId, "must have the same storage");
+    // The load precedes the job, so that the window of its first round always has the load.
     cluster.loadText(AdminCluster.generateQuads(0, 20_000));
-    Path records = storage.detachedPath.resolve("main/archive");
-    List<Path> files =
-        MoreFiles.listFiles(records).stream()
-            .filter(file -> !file.toString().endsWith(".tmp"))
-            .toList();
-    String nextName =
-        files
-            .getFirst()
-            .getFileName()
-            .toString()
-            .replaceAll("\\d{10}$", "%010d".formatted(files.size()));
-    Files.createDirectory(records.resolve(nextName));
-    storage.mount();
+    long jobId = startBlockedJob(new JobRequest.Archive(location.toString(), position, 0));
+    long archiveId = cluster.getService().getReads().toTimestamp(position);
+    Path firstRecord = location.resolve("archive/%016d-%010d".formatted(archiveId, 0));
+    Files.createDirectories(firstRecord);
+    Files.delete(location.resolve("1"));
     awaitProblem(jobId, "Is a directory");
     List<Path> storedFiles = MoreFiles.listFiles(location.resolve("archive-data"));
     long lastPosition = cluster.commitText("", STATEMENT);
-    Files.delete(location.resolve("archive").resolve(nextName));
+    Files.delete(firstRecord);
     awaitArchived(jobId, lastPosition);
     assertThat(MoreFiles.listFiles(location.resolve("archive-data")))
         .containsExactlyInAnyOrderElementsOf(storedFiles);
@@ -365,8 +353,12 @@ class SharedStorageJobTest {
 
   /** A dangling link in place of its directory lets the backup store its plan, but no data. */
   private long startBlockedBackup() throws Exception {
+    return startBlockedJob(new JobRequest.Backup(location.toString(), position));
+  }
+
+  private long startBlockedJob(JobRequest request) throws Exception {
     Files.createSymbolicLink(Files.createDirectories(location).resolve("1"), Path.of("absent"));
-    long jobId = startJob(new JobRequest.Backup(location.toString(), position));
+    long jobId = startJob(request);
     awaitProblem(jobId, "cannot access");
     assertThat(location.resolve("jobs/" + jobId + ".plan")).exists();
     return jobId;
