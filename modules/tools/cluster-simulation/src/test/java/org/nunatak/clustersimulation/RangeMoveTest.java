@@ -122,6 +122,9 @@ final class RangeMoveTest {
     assertThat(learner.getSession().getNode().getStoreMaintenance().getStatistics().historyBytes())
         .as("the history up to position %d", lastChangePosition)
         .isZero();
+    // At BYTES_PER_SECOND, the copy takes 1.5 to 2.5 minutes, which can exceed the recovery
+    // timeout.
+    simulation.runFor(Duration.ofMinutes(1));
     recovery.checkRecovery();
   }
 
