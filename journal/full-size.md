@@ -4,31 +4,27 @@ Where the time goes with 12 billion triples on 48 machines, for each version tha
 
 ## Toward 0.6.0
 
-**One run** of f23e3c3e. [The manual](../docs/scale.md#12-billion-triples-on-48-machines) has its setup and results.
-**Question.** Does the working day meet its targets with stored terms, and what is the largest remaining cost of each kind of work?
+**One run** of 2a98c031. [The manual](../docs/scale.md#12-billion-triples-on-48-machines) has its setup and results, and [another page](working-day-runs.md) the runs before and after it.
 
-**It is not comparable with the run of 0.5.0.** The graph differs, requests went through a load balancer, and the median host withheld 6% of the demand in the working day, against 28%.
+**It is not comparable with the run of 0.5.0.** The graph differs, requests went through a load balancer, and the median host withheld about 3% of the demand in the working day, against 28%.
 [A comparison on the same machines](working-day-runs.md#both-versions-on-the-same-machines) shows a much smaller gain.
 
 | | Took | Limit | Where the time goes |
 |---|---|---|---|
-| Short query, p50; p99 of the worst 10 s | 20; 200 ms | 8; 30 | 2.9 read rounds and 8.8 calls: 5.4 fetches, 2.0 for the terms of results, 0.8 for constants. The p99 is 141 to 200 while the night is parsed, 58 to 98 until its commit, and 47 to 66 afterwards |
-| Commit | 31; 1,016 ms | 10 | Means: lookup 5.4, submission 24.6, delivery 14.1. Without a load, 3.7, 16.9 and 7.2. The filter of terms did not yet spare the lookups: 8 calls per commit |
-| Large joins alone, geometric mean | 4.5 s | 1.4, as their CPU time on all cores | 70% idle. The busiest node has 1.3 to 3.1 times the mean |
-| Large joins in the working day | 13 s | | Without the load, 10.6 s in one pass, with half of the cores idle |
-| 12 billion triples | 528 s | 80 | 8.05 µs of CPU time per triple. Half; 90%; all nodes finished parsing at 386; 398; 399 s, and merging at 512; 518; 518. The text index took 12,028 CPU seconds, parsing 10,570, sorting, paging and merging about 6,000 each, and the nodes 96,576 in all |
-| The night | 125 s | 10 | Parsing 61; 64; 67 s, merging 102; 104; 104. The last 21 s follow the merge |
+| Short query, p50; p99 of the worst 10 s | 12.9; 60 ms | 8; 30 | 2.4 read rounds and 7.1 calls, of which one is for the terms of results. The p99 is 46 to 59 during the night, and 45 to 49 afterwards |
+| Commit | 23.9; 119 ms | 10 | Means: lookup 2.8, submission 18.5, of which delivery 9.0. Delivery takes up to 14 while the night is parsed, and 6.6 after it. 3.1 calls for terms |
+| Large joins alone, geometric mean | 3.0 s | 1.0, as their CPU time on all cores | 63% idle. The busiest node has 1.5 to 2.4 times the mean |
+| Large joins in the working day | 5.7 s | | The triangles take 21 s, on the nine nodes that hold their predicate |
+| 12 billion triples | 378 s | 80 | 6.0 µs of CPU time per triple. Half; 90%; all nodes finished parsing at 252; 268; 270 s, and merging at 355; 362; 370. Parsing took 9,114 CPU seconds, the text index 8,375, sorting, paging and merging 5,200 to 6,100 each, and the nodes 71,911 in all |
+| The night | 77 s | 10 | Parsing 55; 57; 57 s, merging 73; 75; 76 |
 
 | Cores of all 384, % | Computing | Kernel | Disk | Withheld | Idle |
 |---|---|---|---|---|---|
-| The 12 billion | 47 | 17 | 1 | 3 | 32 |
-| Queries and commits | 22 | 13 | 1 | 5 | 60 |
-| The working day | 37 | 17 | 1 | 5 | 40 |
+| The 12 billion | 51 | 15 | 1 | 1 | 33 |
+| The working day | 39 | 16 | 1 | 2 | 42 |
 
-- Loads no longer wait for one node: the last finishes within 4% of the median. Their CPU time and the network are the cost, at 17 GB/s between all machines.
-- While the night is parsed, two bare round trips take 8.5; 49 ms, against 5.2; 14 without it. A query needs about twice as many.
-- A query costs 3.6 ms of the nodes' CPU time and 73 packets at the peak.
-- One node whose host withheld only 2% had a p99 of 465 ms for 30 s of traffic. The cause is unknown, as is that of the commits' backlog in the day's first 10 s.
+- A load's phases do not overlap, and its parsers wait for lookups in the lexicon on three or four slow machines.
+- A query costs 2.9 ms of the nodes' CPU time at the peak, at which over a third of the cores are still idle.
 
 ## 0.5.0
 

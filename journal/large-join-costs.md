@@ -61,7 +61,7 @@ One run of 2a98c031, which lacks `EdgeFilter`, with 12 billion triples and no wr
 
 - The triangles closed by a hash table of all citations, which took 5.3 s and spilled 5 GB. The model had rated it about equal to a lookup. It now counts `EdgeFilter`, which changed only this plan in a scaled-down model.
 - During the load, two overlapping triangles took 45 and 49 s. About nine nodes hold the citations. They used 7.3 of their 8 cores, of which stages got under 3, while other nodes used about half.
-- In two later days on that cluster, after an outage and with fuller disks, **the triangles had medians of 57 and 60 s, with timeouts.** The lookup, which spills no table, has not been timed there.
+- In two later days on that cluster, after an outage and with fuller disks, **the triangles had medians of 57 and 60 s, with timeouts.** With the lookup, which spills no table, such a day had a median of 21 s and no timeout.
 - **One `large-subqueries` took 56 s, for an unknown reason.** It ended within a second of the load. A reserved node had delegated it, probably to one of those nine. Slow queries now log their stages.
   That delegate also polled no node, so it cannot have known which ones were reserved.
 - The star's last stage waits for its 3.9 GB during three quarters of its task time.

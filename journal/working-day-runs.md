@@ -1,6 +1,6 @@
 # Runs of the working day on separate machines, toward 0.6.0
 
-Each is one run on 48 virtual machines with 8 cores, with mutual TLS, `generate --compact`, 4,000 random shapes and checked answers. No answer was wrong in any.
+Unless it says otherwise, each is one run on 48 virtual machines with 8 cores, with mutual TLS, `generate --compact`, 4,000 random shapes and checked answers. No answer was wrong in any.
 Latencies are p50; p99 of the worst 10 s, in ms. The latest run at full size has [a table of its own](full-size.md).
 
 ## 1 billion triples, after the first redesigns (1f0604ef)
@@ -35,6 +35,20 @@ This build had compact blocks, and no stored terms.
 - The filter of terms was still incomplete eight minutes after the load, so commits made 6 calls for their terms.
 - A few short queries timed out, [for old versions in the row counts](guessed-plans.md).
 - On three restarted nodes, the text index took 38% of the CPU time at the peak, and serving and filling read copies another 37%.
+
+## 12 billion triples, with stored terms (f23e3c3e)
+
+**Question.** Does the working day meet its targets with stored terms, and what is the largest remaining cost of each kind of work?
+
+| Step | Result |
+|---|---|
+| The load | 528 s and 8.05 us per triple, at 17 GB/s between all machines. The text index took 12,028 CPU seconds, and parsing 10,570 |
+| The working day | Queries 20; 200, with 2.9 rounds and 8.8 calls. Commits 31; 1,016, with 8 calls for terms. The night took 125 s |
+| Large joins alone; in the day | 4.5 s; 13 s, and the triangles exceeded a minute |
+| Peaks | 38,200 queries/s; 16,700 commits/s |
+| A zone is killed and restarted | Queries 528, commits 729. The slowest restart took 17.5 s |
+
+While the night was parsed, two bare round trips took 8.5; 49 ms, against 5.2; 14 without it.
 
 ## Both versions on the same machines
 
@@ -123,6 +137,21 @@ In that second night, 17 queries and 5 commits failed, because the new leader's 
 
 Stripes make large joins a quarter faster, and the queries' p99, which is the main job's number, a quarter slower. **They stay off by default.**
 
-## 12 billion triples, with the filtered closing lookup
+## 12 billion triples, with the filtered closing lookup (63215ae9)
 
 **Question.** Do the triangles gain from their new plan, and does parsing end sooner if its threads yield to lookups in the lexicon?
+
+The machines were those of the two runs above. The manual has the figures.
+
+- The triangles took 6.3 s alone, against 8.5. In the day they still took 21 to 24 s, but none over 30, and none timed out. The other joins were slower alone, so the geometric mean did not improve.
+- Parsing ended no sooner, so that change is reverted.
+- **The first working day is void**: one driver's host withheld 40% of its demand, and it sent 1% of its requests over 18 ms late. The drivers saw a query p99 of 75, 142 and 185 ms, while commits took as long inside the nodes as in the run before. Its night took 84 s.
+- The day was repeated with other drivers, a minute after the loss of a zone. Queries took 15.2; 86, and the three drivers saw 66, 79 and 86. One of their hosts still withheld 34%. No request failed, so the limit on the filter of terms holds.
+- So **the query target is met in one of two valid days**. The drivers' hosts are now a large part of the variation.
+
+## Three nodes against 0.5.0
+
+One quiet machine, 3 nodes on 16 cores, 10 million triples, 0.5.0's driver and fixed mix in closed loops, and alternating runs.
+
+With 07c9fe66, queries were 11% slower and commits 13%. Loads were 5% slower, and analytic queries equal.
+The commits' loss was the summary of changes, which now takes one pass. That of queries is spread over numbering variables, recording keys and reading compact blocks.
