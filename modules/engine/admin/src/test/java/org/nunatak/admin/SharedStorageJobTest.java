@@ -369,11 +369,6 @@ class SharedStorageJobTest {
         .anyMatch(job -> JobState.decodeState(job).checkpoint() != null);
   }
 
-  private boolean hasRecord() {
-    String[] names = location.resolve("archive").toFile().list();
-    return names != null && Arrays.stream(names).anyMatch(name -> !name.endsWith(".tmp"));
-  }
-
   private long startJob(JobRequest request) {
     return jobs.startJob(request, position, "admin", AdminCluster.TIMEOUT).id();
   }
