@@ -153,5 +153,13 @@ The machines were those of the two runs above. The manual has the figures.
 
 One quiet machine, 3 nodes on 16 cores, 10 million triples, 0.5.0's driver and fixed mix in closed loops, and alternating runs.
 
-With 07c9fe66, queries were 11% slower and commits 13%. Loads were 5% slower, and analytic queries equal.
+| Median and range of three runs | 0.5.0 | c5f089a3 |
+|---|---|---|
+| Queries/s, 32 clients | 30,400; 27,100 to 32,500 | 31,600; 27,600 to 32,400 |
+| Commits/s, 64 clients | 9,260; 9,140 to 9,600 | 10,030; 7,620 to 10,930 |
+| The load, s | 10.0; 9.7 to 10.2 | 9.0; 8.8 to 9.5 |
+
+Only the load's ranges do not overlap, and the query rate followed the time that the host withheld. So this cannot exclude the loss of 5% in queries that both builds showed when they ran at once.
+
+An earlier comparison, of 07c9fe66, had queries 11% slower and commits 13%.
 The commits' loss was the summary of changes, which now takes one pass. That of queries is spread over numbering variables, recording keys and reading compact blocks.

@@ -152,7 +152,9 @@ class StandbyTest {
     assertThat(standby.exportLines("")).isEqualTo(primary.exportLines(""));
     awaitReport(primary, state -> state.mode().equals("fenced"));
 
-    standby.awaitArchived(standby.startJob("archive?location=" + root + "/second"), "0");
+    // A commit after the job's start is in a record, not in the first backup.
+    long secondJobId = standby.startJob("archive?location=" + root + "/second");
+    standby.awaitArchived(secondJobId, standby.putGraph("urn:h", 4, 15));
     JobCluster third = startCluster(1);
     third.sendRequest("POST", "/standby/follow?location=" + root + "/second");
     awaitSnapshot(third, standby.putGraph("urn:h", 5, 20));

@@ -220,11 +220,12 @@ class WebPageUpdateTest extends BrowserTestBase {
         """
         const send = fetch;
         window.fetch = async (path, options) =>
-          path.includes("snapshot=") ? new Response("collected", { status: 410 }) : send(path, options);
+          path.includes("resource?") && path.includes("snapshot=") ? new Response("collected", { status: 410 }) : send(path, options);
         location.hash = "resource=urn:x&snapshot=1";\
         """);
 
     awaitText("#resource-subject", "current");
+    awaitText("#resource-history", "Added");
     assertThat(readText("#resource-view")).contains("no longer kept").doesNotContain("Try again");
   }
 
